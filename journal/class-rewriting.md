@@ -15,7 +15,8 @@ accesses, but it reads every field, and so conflicts on every field.
 small project keeps its client's `main` beside its contexts, and a test nests them in a JUnit class,
 and the ban on I/O would reject both. Two details followed. An enclosing class is still loaded,
 emptied, because private access between nested classes needs the nest host in the same loader. And
-`assert` refers to the outermost class, so that reference is removed first.
+`assert` refers to the outermost class, so that reference is removed first. An application whose
+classes break a rule is reduced further, to its [reachable methods](reachable-methods.md).
 
 **One table allows library calls and prices them.** A list of forbidden APIs would miss whatever a
 JDK adds. The table has three prices: constant, linear (charged by operand size) and unbounded (moved

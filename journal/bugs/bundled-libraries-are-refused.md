@@ -1,9 +1,9 @@
-# General-purpose libraries do not load (open)
+# General-purpose libraries do not load
 
 **Found by** an independent review. One call of Guava or Commons Lang gave up to 1,980 violations.
 
-**Cause.** Every method of every reachable class is checked, and these classes use reflection, I/O and mutable static state somewhere.
+**Cause.** Every method of every reachable class was checked, and these classes use reflection, I/O and mutable static state somewhere.
 
-**Fix.** None. The refusal now says why and what to do. Checking only reachable methods would still run the classes' static initializers, and was not tried.
+**Fix.** Only [reachable methods](../reachable-methods.md) are checked and loaded.
 
-**Test.** `BundledLibraryTest`, which is expected to fail.
+**Test.** `BundledLibraryTest` and `ReachabilityTest`.

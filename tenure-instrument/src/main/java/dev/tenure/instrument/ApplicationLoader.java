@@ -8,7 +8,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.Type;
 
@@ -17,9 +20,10 @@ import org.objectweb.asm.Type;
  *
  * <p>An application consists of its context classes, the classes that they refer to, directly or
  * not, and the subtypes of those. Other classes, such as a client's main class in the same jar, are
- * ignored. The rewritten classes have their own class loader, so the originals stay usable by
- * clients in the same JVM. Every method throws {@link InvalidApplicationException} if a class rule
- * is broken.
+ * ignored. If those classes break a rule, as most libraries do, the application is only the code
+ * that its contexts can execute. The rewritten classes have their own class loader, so the
+ * originals stay usable by clients in the same JVM. Every method throws {@link
+ * InvalidApplicationException} if a class rule is broken.
  */
 public final class ApplicationLoader {
   private ApplicationLoader() {}
@@ -39,14 +43,27 @@ public final class ApplicationLoader {
    */
   public static Map<String, byte[]> selectClassFiles(Path jarFile) {
     Map<String, byte[]> classFiles = JarReader.readClassFiles(jarFile);
-    Set<String> selectedNames = createSelector(classFiles).selectClasses().keySet();
-    classFiles.keySet().removeIf(name -> !selectedNames.contains(name.replace('.', '/')));
+    Selection selection = selectClasses(classFiles);
+    classFiles
+        .keySet()
+        .removeIf(name -> !selection.hierarchy().isApplicationClass(name.replace('.', '/')));
     return classFiles;
   }
 
   /** Loads the application from class files, keyed by binary class name. */
   public static ApplicationCode loadClassFiles(Map<String, byte[]> classFiles) {
-    return loadSelection(() -> createSelector(classFiles));
+    Supplier<ClassSelector> selectors = () -> createSelector(classFiles);
+    return loadApplication(selectors, selectors);
+  }
+
+  private static Selection selectClasses(Map<String, byte[]> classFiles) {
+    try {
+      Selection whole = createSelector(classFiles).selectWholeClasses();
+      InvalidApplicationException.throwIfAny(whole.findViolations());
+      return whole;
+    } catch (InvalidApplicationException _) {
+      return createSelector(classFiles).selectReachableCode();
+    }
   }
 
   private static ClassSelector createSelector(Map<String, byte[]> classFiles) {
@@ -57,30 +74,58 @@ public final class ApplicationLoader {
 
   /** Loads the given classes, or the context classes nested in them, from the class path. */
   public static ApplicationCode loadClasses(Class<?>... classes) {
-    return loadSelection(() -> {
-      ClassSelector selector = new ClassSelector(new ClassPath(List.of(classes))::findClassFile);
-      for (Class<?> type : classes) {
-        selector.addWithNestedClasses(Type.getInternalName(type));
-      }
-      return selector;
-    });
+    return loadFromClassPath(
+        List.of(classes),
+        selector -> {
+          for (Class<?> type : classes) {
+            selector.addWithNestedClasses(Type.getInternalName(type));
+          }
+        });
   }
 
   /** Loads the context classes in the package of {@code member}, from its jar or directory. */
   public static ApplicationCode loadPackage(Class<?> member) {
-    return loadSelection(() -> {
-      ClassSelector selector = new ClassSelector(new ClassPath(List.of(member))::findClassFile);
-      ClassPath.listPackage(member).forEach(selector::addCandidate);
-      return selector;
-    });
+    return loadFromClassPath(
+        List.of(member), selector -> ClassPath.listPackage(member).forEach(selector::addCandidate));
   }
 
-  /** Rewriting changes the parsed classes, so each attempt needs a new selector. */
-  private static ApplicationCode loadSelection(Supplier<ClassSelector> selectorFactory) {
+  private static ApplicationCode loadFromClassPath(
+      List<Class<?>> classes, Consumer<ClassSelector> candidateAdder) {
+    ClassPath classPath = new ClassPath(classes);
+    Function<Function<String, byte @Nullable []>, Supplier<ClassSelector>> createFactory =
+        finder ->
+            () -> {
+              ClassSelector selector = new ClassSelector(finder);
+              candidateAdder.accept(selector);
+              return selector;
+            };
+    return loadApplication(
+        createFactory.apply(classPath::findClassFile),
+        createFactory.apply(classPath::findClassFileOrLibrary));
+  }
+
+  /**
+   * Loads the whole classes if they follow the rules, and otherwise the reachable code. Every node
+   * must make the same choice, since it decides the schema.
+   */
+  private static ApplicationCode loadApplication(
+      Supplier<ClassSelector> wholeSelectors, Supplier<ClassSelector> reachableSelectors) {
+    try {
+      return loadSelection(() -> wholeSelectors.get().selectWholeClasses());
+    } catch (InvalidApplicationException e) {
+      if (e.dependsOnNode()) {
+        throw e;
+      }
+      return loadSelection(() -> reachableSelectors.get().selectReachableCode());
+    }
+  }
+
+  /** Rewriting changes the parsed classes, so each attempt needs a new selection. */
+  private static ApplicationCode loadSelection(Supplier<Selection> selectionFactory) {
     Set<MethodName> oversizedMethods = new HashSet<>();
     while (true) {
       try {
-        return loadSelection(selectorFactory.get(), oversizedMethods);
+        return loadSelection(selectionFactory.get(), oversizedMethods);
       } catch (MethodTooLargeException e) {
         if (!oversizedMethods.add(
             new MethodName(e.getClassName(), e.getMethodName(), e.getDescriptor()))) {
@@ -96,13 +141,13 @@ public final class ApplicationLoader {
   }
 
   private static ApplicationCode loadSelection(
-      ClassSelector selector, Set<MethodName> oversizedMethods) {
-    ClassHierarchy hierarchy = new ClassHierarchy(selector.selectClasses());
-    ContextLayout layout = new ContextLayout(hierarchy);
-    InvalidApplicationException.throwIfAny(new CodeValidator(hierarchy, layout).findViolations());
-    List<String> initializationOrder = InitializationOrder.sortClasses(hierarchy, layout);
+      Selection selection, Set<MethodName> oversizedMethods) {
+    InvalidApplicationException.throwIfAny(selection.findViolations());
+    List<String> initializationOrder =
+        InitializationOrder.sortClasses(selection.hierarchy(), selection.layout());
     return new LoadedApplication(
-        new ApplicationRewriter(hierarchy, layout, oversizedMethods).rewriteClasses(selector),
-        initializationOrder);
+        new ApplicationRewriter(selection, oversizedMethods).rewriteClasses(),
+        initializationOrder,
+        selection.reachability());
   }
 }

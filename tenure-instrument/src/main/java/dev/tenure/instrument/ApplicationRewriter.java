@@ -13,25 +13,29 @@ final class ApplicationRewriter {
   /** Identifies a method by the internal name of its class. */
   record MethodName(String owner, String name, String descriptor) {}
 
+  private final Selection selection;
   private final ClassHierarchy hierarchy;
   private final ContextLayout layout;
 
   /** The methods that exceeded 64 KiB in an earlier attempt. */
   private final Set<MethodName> oversizedMethods;
 
-  ApplicationRewriter(
-      ClassHierarchy hierarchy, ContextLayout layout, Set<MethodName> oversizedMethods) {
+  ApplicationRewriter(Selection selection, Set<MethodName> oversizedMethods) {
     this.oversizedMethods = oversizedMethods;
-    this.hierarchy = hierarchy;
-    this.layout = layout;
+    this.selection = selection;
+    this.hierarchy = selection.hierarchy();
+    this.layout = selection.layout();
   }
 
   /** Returns the class files by binary class name, or throws {@link MethodTooLargeException}. */
-  NavigableMap<String, byte[]> rewriteClasses(ClassSelector selector) {
+  NavigableMap<String, byte[]> rewriteClasses() {
     LinkedListMarker.markFields(hierarchy, layout);
-    IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy);
+    IdentityAnalysis identityAnalysis = new IdentityAnalysis(hierarchy, selection.reachability());
     ValueClassRewriter valueClassRewriter = new ValueClassRewriter(identityAnalysis);
-    hierarchy.getClasses().forEach(valueClassRewriter::addTraits);
+    hierarchy
+        .getClasses()
+        .forEach(node ->
+            valueClassRewriter.addTraits(node, selection.reachability().isSelectable(node)));
     // Method references come first, so that the later passes see their calls. Steps are counted
     // before any library call is replaced, and tags come last because they follow the operand
     // stack.
@@ -60,7 +64,11 @@ final class ApplicationRewriter {
     for (ClassNode node : hierarchy.getClasses()) {
       node.methods.forEach(
           method -> new TagRewriter(tagAnalysis, layout, node, method).rewriteMethod());
-      selector.insertCoverageProbes(node);
+      if (selection.isPruned()) {
+        node.methods.forEach(
+            method -> new WriteBarrierRewriter(hierarchy, node, method).rewriteMethod());
+      }
+      selection.repository().insertCoverageProbes(node);
       classFiles.put(Bytecode.getClassName(node.name), writeClass(node));
     }
     return classFiles;

@@ -1,19 +1,32 @@
 package dev.tenure.instrument;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TableSwitchInsnNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.Interpreter;
+import org.objectweb.asm.tree.analysis.Value;
 
 /** Queries about instructions and members that the validator and the rewriters share. */
 final class Bytecode {
   static final String CONSTRUCTOR = "<init>";
+  static final String INITIALIZER = "<clinit>";
 
   /** Starts the name of each member that rewriting adds. */
   static final String GENERATED_PREFIX = "tenure$";
@@ -72,6 +85,38 @@ final class Bytecode {
         "constructor " + constructor.desc + " calls no other constructor");
   }
 
+  static Stream<LabelNode> getJumpTargets(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case JumpInsnNode jump -> Stream.of(jump.label);
+      case TableSwitchInsnNode table -> Stream.concat(table.labels.stream(), Stream.of(table.dflt));
+      case LookupSwitchInsnNode lookup ->
+          Stream.concat(lookup.labels.stream(), Stream.of(lookup.dflt));
+      default -> Stream.empty();
+    };
+  }
+
+  static <V extends Value> @Nullable Frame<V>[] computeFrames(
+      ClassNode owner, MethodNode method, Interpreter<V> interpreter) {
+    try {
+      return new Analyzer<>(interpreter).analyzeAndComputeMaxs(owner.name, method);
+    } catch (AnalyzerException e) {
+      throw new InvalidApplicationException(
+          Bytecode.getClassName(owner.name) + "." + method.name + " has invalid bytecode", e);
+    }
+  }
+
+  /** Returns the first of {@code classes} that declares the field of {@code access}. */
+  static @Nullable ClassNode findFieldOwner(List<ClassNode> classes, FieldInsnNode access) {
+    return classes.stream()
+        .filter(node -> node.fields.stream().anyMatch(field -> field.name.equals(access.name)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  static String getPackageName(String internalName) {
+    return internalName.substring(0, internalName.lastIndexOf('/') + 1);
+  }
+
   static String getClassName(String internalName) {
     return internalName.replace('/', '.');
   }
@@ -98,8 +143,11 @@ final class Bytecode {
 
   /** Returns the position of {@code instruction} in the format of a stack trace. */
   static String describeSite(ClassNode owner, MethodNode method, AbstractInsnNode instruction) {
-    return new StackTraceElement(
-            getClassName(owner.name), method.name, owner.sourceFile, findLineNumber(instruction))
+    return describeSite(owner, method, findLineNumber(instruction));
+  }
+
+  static String describeSite(ClassNode owner, MethodNode method, int line) {
+    return new StackTraceElement(getClassName(owner.name), method.name, owner.sourceFile, line)
         .toString();
   }
 }

@@ -43,11 +43,21 @@ final class ClassPath {
   }
 
   byte @Nullable [] findClassFile(String internalName) {
+    return findClassFile(internalName, false);
+  }
+
+  /** Also searches the other jars, which the user will bundle with the application. */
+  byte @Nullable [] findClassFileOrLibrary(String internalName) {
+    return findClassFile(internalName, true);
+  }
+
+  private byte @Nullable [] findClassFile(String internalName, boolean searchesAllJars) {
     for (Class<?> known : knownClasses) {
       URL url = known.getResource("/" + internalName + JarReader.CLASS_SUFFIX);
       if (url != null
           && (url.getProtocol().equals("file")
-              || url.toString().startsWith("jar:" + getLocation(known)))) {
+              || url.toString()
+                  .startsWith(searchesAllJars ? "jar:" : "jar:" + getLocation(known)))) {
         try (InputStream input = url.openStream()) {
           return input.readAllBytes();
         } catch (IOException e) {

@@ -1,121 +1,113 @@
 package dev.tenure.instrument;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.commons.ClassRemapper;
-import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.ClassNode;
 
 /**
- * Parses the classes that make up an application: the context classes among the
- * <em>candidates</em>, every class that a selected class refers to, and every candidate that
- * extends a selected class. All names are internal names.
+ * Selects the classes that make up an application, starting at the context classes among the
+ * candidates. It makes one selection. All names are internal names.
  */
 final class ClassSelector {
-  /** A jar may bundle these, but the application has to share them with the node. */
-  private static final Pattern RUNTIME_CLASSES =
-      Pattern.compile("java/.*|org/slf4j/.*|dev/tenure/([^/]*|(spi|core|client|transport)/.*)");
-
-  private final Function<String, byte @Nullable []> classFileFinder;
-  private final Map<String, Optional<ClassNode>> parsedClasses = new HashMap<>();
-  private final List<ClassNode> candidates = new ArrayList<>();
-  private final NavigableMap<String, ClassNode> selectedClasses = new TreeMap<>();
-  private final Map<String, CoverageRewriter> coverageRewriters = new HashMap<>();
+  private final ClassRepository repository;
+  private final Set<String> namedClasses = new LinkedHashSet<>();
 
   ClassSelector(Function<String, byte @Nullable []> classFileFinder) {
-    this.classFileFinder = classFileFinder;
-  }
-
-  /** Completes the rewriting of {@code node} if the JVM has a JaCoCo agent. */
-  void insertCoverageProbes(ClassNode node) {
-    CoverageRewriter rewriter = coverageRewriters.get(node.name);
-    if (rewriter != null) {
-      rewriter.insertProbes();
-    }
+    repository = new ClassRepository(classFileFinder);
   }
 
   void addCandidate(String name) {
-    findClass(name).ifPresent(candidates::add);
+    repository.addCandidate(name);
   }
 
   /**
    * Adds candidates, and selects the named class itself unless it only encloses context classes.
    */
   void addWithNestedClasses(String name) {
-    int firstIndex = candidates.size();
-    addNestedCandidates(name);
-    if (candidates.stream().skip(firstIndex).noneMatch(this::isContext)) {
-      selectClass(name);
+    if (!addNestedCandidates(name)) {
+      namedClasses.add(name);
     }
   }
 
-  NavigableMap<String, ClassNode> selectClasses() {
-    int previousCount;
-    do {
-      previousCount = selectedClasses.size();
-      for (ClassNode candidate : candidates) {
-        if (isContext(candidate)
-            || ClassHierarchy.getDirectSupertypes(candidate).stream()
-                .anyMatch(selectedClasses::containsKey)) {
-          selectClass(candidate.name);
-        }
-      }
-    } while (selectedClasses.size() > previousCount);
-    List.copyOf(selectedClasses.values()).forEach(this::addEnclosingClasses);
-    return selectedClasses;
-  }
-
-  private void addNestedCandidates(String name) {
-    findClass(name)
-        .ifPresent(node -> {
-          candidates.add(node);
-          node.innerClasses.stream()
-              .filter(inner -> name.equals(inner.outerName))
-              .forEach(inner -> addNestedCandidates(inner.name));
-        });
-  }
-
-  private boolean isContext(ClassNode node) {
-    return ContextLayout.hasContextAnnotation(node)
-        || findClass(node.superName).filter(this::isContext).isPresent();
-  }
-
-  private void selectClass(String rootName) {
-    Deque<String> pendingNames = new ArrayDeque<>(List.of(rootName));
+  /**
+   * Selects every class that a selected class refers to, and every candidate that extends one.
+   *
+   * @throws InvalidApplicationException at the first class that uses a forbidden JDK method, which
+   *     spares parsing the rest of a library
+   */
+  Selection selectWholeClasses() {
+    NavigableMap<String, ClassNode> classes = new TreeMap<>();
+    Deque<String> pendingNames = new ArrayDeque<>(listRootNames());
     while (!pendingNames.isEmpty()) {
-      ClassNode node = findClass(pendingNames.remove()).orElse(null);
-      if (node != null && selectedClasses.putIfAbsent(node.name, node) == null) {
-        node.accept(new ReferenceCollector(pendingNames));
+      ClassNode node = repository.findClass(pendingNames.remove());
+      if (node != null && classes.putIfAbsent(node.name, node) == null) {
+        CodeValidator.checkJdkUses(node);
+        pendingNames.addAll(ClassReferences.ofClass(node));
+        pendingNames.addAll(repository.listDirectSubtypes(node.name));
       }
     }
+    return createSelection(classes, Reachability.WHOLE);
+  }
+
+  /** Selects what the contexts can execute, and removes the other methods. */
+  Selection selectReachableCode() {
+    List<ClassNode> roots =
+        listRootNames().stream().map(repository::findClass).filter(Objects::nonNull).toList();
+    ReachabilityAnalysis analysis = new ReachabilityAnalysis(repository, roots);
+    NavigableMap<String, ClassNode> classes = analysis.getSelectedClasses();
+    classes.values().forEach(new ClassPruner(analysis)::pruneClass);
+    return createSelection(classes, analysis);
+  }
+
+  private Set<String> listRootNames() {
+    Set<String> names = new LinkedHashSet<>(namedClasses);
+    repository.getCandidates().stream().filter(repository::isContext).forEach(names::add);
+    return names;
+  }
+
+  private Selection createSelection(
+      NavigableMap<String, ClassNode> classes, Reachability reachability) {
+    List.copyOf(classes.values()).forEach(node -> addEnclosingClasses(node, classes));
+    ClassHierarchy hierarchy = new ClassHierarchy(classes);
+    return new Selection(repository, hierarchy, new ContextLayout(hierarchy), reachability);
+  }
+
+  /** Returns whether the named class or one nested in it is a context. */
+  private boolean addNestedCandidates(String name) {
+    ClassNode header = repository.findHeader(name);
+    if (header == null) {
+      return false;
+    }
+    repository.addCandidate(name);
+    boolean hasContext = repository.isContext(name);
+    for (var inner : header.innerClasses) {
+      hasContext |= name.equals(inner.outerName) && addNestedCandidates(inner.name);
+    }
+    return hasContext;
   }
 
   /**
    * Adds the enclosing classes that are not selected, without their members. The JVM needs them in
    * the same class loader for private access between nested classes.
    */
-  private void addEnclosingClasses(ClassNode nested) {
+  private void addEnclosingClasses(ClassNode nested, NavigableMap<String, ClassNode> classes) {
     String outerName =
         nested.innerClasses.stream()
             .filter(inner -> inner.name.equals(nested.name) && inner.outerName != null)
             .map(inner -> inner.outerName)
             .findFirst()
             .orElse(nested.outerClass);
-    ClassNode outer = outerName == null ? null : findClass(outerName).orElse(null);
-    if (outer != null && selectedClasses.putIfAbsent(outer.name, outer) == null) {
+    ClassNode outer = outerName == null ? null : repository.findHeader(outerName);
+    if (outer != null && classes.putIfAbsent(outer.name, outer) == null) {
       outer.access &= ~(Opcodes.ACC_ENUM | Opcodes.ACC_RECORD | Opcodes.ACC_FINAL);
       outer.access |= Opcodes.ACC_ABSTRACT | Opcodes.ACC_SYNTHETIC;
       outer.superName = ClassHierarchy.OBJECT;
@@ -125,63 +117,7 @@ final class ClassSelector {
       outer.permittedSubclasses = null;
       outer.interfaces.clear();
       outer.fields.clear();
-      outer.methods.clear();
-      addEnclosingClasses(outer);
+      addEnclosingClasses(outer, classes);
     }
-  }
-
-  private Optional<ClassNode> findClass(String name) {
-    return parsedClasses.computeIfAbsent(
-        name,
-        _ ->
-            RUNTIME_CLASSES.matcher(name).matches()
-                ? Optional.empty()
-                : Optional.ofNullable(classFileFinder.apply(name))
-                    .map(classFile -> parseClass(name, classFile)));
-  }
-
-  private ClassNode parseClass(String name, byte[] classFile) {
-    ClassNode node = new ClassNode();
-    try {
-      new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
-    } catch (RuntimeException e) {
-      throw new InvalidApplicationException(
-          name + ".class is not a class file of Java 25 or earlier: " + e, e);
-    }
-    if (CoverageProbes.AGENT != null) {
-      coverageRewriters.put(name, new CoverageRewriter(CoverageProbes.AGENT, node, classFile));
-    }
-    // Lambdas are never deserialized, and the method that would do it uses reflection.
-    node.methods.removeIf(method -> method.name.equals("$deserializeLambda$"));
-    node.methods.forEach(DeterminismRewriter::enableAssertions);
-    return node;
-  }
-
-  /** Collects the names of the classes that a class uses. Being nested together is not a use. */
-  private static final class ReferenceCollector extends ClassRemapper {
-    ReferenceCollector(Collection<String> names) {
-      super(
-          Opcodes.ASM9,
-          new ClassNode(),
-          new Remapper(Opcodes.ASM9) {
-            @Override
-            public String map(String internalName) {
-              names.add(internalName);
-              return internalName;
-            }
-          });
-    }
-
-    @Override
-    public void visitInnerClass(String name, String outerName, String innerName, int access) {}
-
-    @Override
-    public void visitOuterClass(String owner, String name, String descriptor) {}
-
-    @Override
-    public void visitNestHost(String nestHost) {}
-
-    @Override
-    public void visitNestMember(String nestMember) {}
   }
 }

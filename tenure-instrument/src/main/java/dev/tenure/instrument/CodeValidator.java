@@ -1,7 +1,13 @@
 package dev.tenure.instrument;
 
+import dev.tenure.instrument.CallSite.Cause;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -30,11 +36,39 @@ final class CodeValidator {
 
   private final ClassHierarchy hierarchy;
   private final ContextLayout layout;
+  private final Reachability reachability;
   private final Set<String> violations = new LinkedHashSet<>();
 
-  CodeValidator(ClassHierarchy hierarchy, ContextLayout layout) {
+  /** By the line of the user's code that enters a library, the violation nearest to it. */
+  private final Map<String, String> libraryViolations = new TreeMap<>();
+
+  CodeValidator(ClassHierarchy hierarchy, ContextLayout layout, Reachability reachability) {
+    this.reachability = reachability;
     this.hierarchy = hierarchy;
     this.layout = layout;
+  }
+
+  /** Applies the rule that needs no other class. */
+  static void checkJdkUses(ClassNode node) {
+    for (MethodNode method : node.methods) {
+      for (AbstractInsnNode instruction : method.instructions) {
+        String problem = findJdkProblem(instruction);
+        if (problem != null) {
+          throw new InvalidApplicationException(
+              List.of(Bytecode.describeSite(node, method, instruction) + problem));
+        }
+      }
+    }
+  }
+
+  static @Nullable String findJdkProblem(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case MethodInsnNode call when call.owner.startsWith("java/") ->
+          findLibraryProblem(call.owner, call.name, call.desc);
+      case FieldInsnNode access when access.owner.startsWith("java/") ->
+          findLibraryProblem(access.owner, access.name, "");
+      default -> null;
+    };
   }
 
   Set<String> findViolations() {
@@ -43,9 +77,12 @@ final class CodeValidator {
     }
     for (ClassNode node : hierarchy.getClasses()) {
       checkClass(node);
-      node.fields.forEach(field -> checkField(node, field));
+      if (!reachability.isBundled(node.name)) {
+        node.fields.forEach(field -> checkField(node, field));
+      }
       node.methods.forEach(method -> checkMethod(node, method));
     }
+    violations.addAll(libraryViolations.values());
     return violations;
   }
 
@@ -100,13 +137,16 @@ final class CodeValidator {
   private void checkMethod(ClassNode owner, MethodNode method) {
     String name = Bytecode.getClassName(owner.name) + "." + method.name;
     if (Bytecode.hasFlag(method.access, Opcodes.ACC_NATIVE)) {
-      violations.add(name + " is native: its effects cannot be tracked; implement it in Java");
+      addViolation(
+          owner, method, name + " is native: its effects cannot be tracked; implement it in Java");
     }
     if (Bytecode.hasFlag(method.access, Opcodes.ACC_SYNCHRONIZED)) {
-      violations.add(name + SYNCHRONIZED);
+      addViolation(owner, method, name + SYNCHRONIZED);
     }
     if (method.name.equals("finalize") && method.desc.equals("()V")) {
-      violations.add(
+      addViolation(
+          owner,
+          method,
           name
               + " would be called by the garbage collector, outside any event; rename or remove it");
     }
@@ -114,11 +154,45 @@ final class CodeValidator {
       checkConstructorPrologue(owner, method);
     }
     for (AbstractInsnNode instruction : method.instructions) {
-      String problem = findProblem(instruction);
-      if (problem != null) {
-        violations.add(Bytecode.describeSite(owner, method, instruction) + problem);
+      String problem =
+          instruction.getOpcode() == Opcodes.PUTSTATIC
+              ? findStaticWriteProblem(owner, method, (FieldInsnNode) instruction)
+              : findProblem(instruction);
+      if (problem != null && !LibraryPatches.isTrapped(instruction)) {
+        addViolation(owner, method, Bytecode.describeSite(owner, method, instruction) + problem);
       }
     }
+  }
+
+  private void addViolation(ClassNode owner, MethodNode method, String violation) {
+    Cause cause = reachability.findCause(method);
+    String text = cause == null ? violation : violation + cause.describePath();
+    while (cause != null && reachability.isBundled(cause.site().owner().name)) {
+      cause = cause.site().cause();
+    }
+    if (cause == null || !reachability.isBundled(owner.name)) {
+      violations.add(text);
+    } else {
+      libraryViolations.merge(
+          cause.site().describe(),
+          text,
+          BinaryOperator.minBy(Comparator.comparingLong(each -> each.lines().count())));
+    }
+  }
+
+  /** A library may declare a static field that is not final, if only its initializer assigns it. */
+  private @Nullable String findStaticWriteProblem(
+      ClassNode owner, MethodNode method, FieldInsnNode write) {
+    ClassNode fieldOwner =
+        Bytecode.findFieldOwner(hierarchy.getApplicationSupertypes(write.owner), write);
+    if (fieldOwner == null) {
+      return findProblem(write);
+    }
+    boolean isInitialization = fieldOwner.equals(owner) && method.name.equals(Bytecode.INITIALIZER);
+    return isInitialization || !reachability.isBundled(fieldOwner.name)
+        ? null
+        : " assigns %s.%s: static state is neither replicated nor rolled back; move it to a context"
+            .formatted(Bytecode.getClassName(fieldOwner.name), write.name);
   }
 
   private void checkConstructorPrologue(ClassNode owner, MethodNode constructor) {

@@ -14,14 +14,11 @@ import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 import org.objectweb.asm.tree.analysis.BasicInterpreter;
 import org.objectweb.asm.tree.analysis.BasicValue;
 import org.objectweb.asm.tree.analysis.Frame;
-import org.objectweb.asm.tree.analysis.Interpreter;
 import org.objectweb.asm.tree.analysis.SourceInterpreter;
-import org.objectweb.asm.tree.analysis.Value;
 
 /**
  * Finds the classes whose instances the application can compare by identity although they override
@@ -36,10 +33,12 @@ final class IdentityAnalysis {
   /** The static types of the operands of a comparison, as internal names. */
   private record Comparison(String firstType, String secondType) {}
 
-  IdentityAnalysis(ClassHierarchy hierarchy) {
+  IdentityAnalysis(ClassHierarchy hierarchy, Reachability reachability) {
     this.hierarchy = hierarchy;
     for (ClassNode node : hierarchy.getClasses()) {
-      node.methods.forEach(method -> findComparisons(node, method));
+      if (!reachability.isBundled(node.name) || !LibraryPatches.ignoresIdentity(node.name)) {
+        node.methods.forEach(method -> findComparisons(node, method));
+      }
     }
   }
 
@@ -109,7 +108,7 @@ final class IdentityAnalysis {
   private static boolean isShortcut(JumpInsnNode comparison, ClassNode owner, MethodNode method) {
     return method.desc.endsWith(")Z")
         && new ShortcutAnalysis(
-                method.instructions, computeFrames(owner, method, new SourceInterpreter()))
+                method.instructions, Bytecode.computeFrames(owner, method, new SourceInterpreter()))
             .isShortcut(comparison);
   }
 
@@ -129,7 +128,8 @@ final class IdentityAnalysis {
           }
           continue;
         }
-        frames = frames != null ? frames : computeFrames(owner, method, new TypeInterpreter());
+        frames =
+            frames != null ? frames : Bytecode.computeFrames(owner, method, new TypeInterpreter());
         Frame<BasicValue> frame = frames[index];
         if (frame != null) {
           Comparison comparison =
@@ -172,16 +172,6 @@ final class IdentityAnalysis {
 
   private static String getOperandType(Frame<BasicValue> frame, int depth) {
     return frame.getStack(frame.getStackSize() - depth).getType().getInternalName();
-  }
-
-  private static <V extends Value> @Nullable Frame<V>[] computeFrames(
-      ClassNode owner, MethodNode method, Interpreter<V> interpreter) {
-    try {
-      return new Analyzer<>(interpreter).analyzeAndComputeMaxs(owner.name, method);
-    } catch (AnalyzerException e) {
-      throw new InvalidApplicationException(
-          Bytecode.getClassName(owner.name) + "." + method.name + " has invalid bytecode", e);
-    }
   }
 
   /** Keeps the types of references. */

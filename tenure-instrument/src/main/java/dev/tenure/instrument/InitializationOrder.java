@@ -28,8 +28,6 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * through every branch and lambda, and counts those <em>early reads</em>.
  */
 final class InitializationOrder {
-  private static final String INITIALIZER = "<clinit>";
-
   private final ClassHierarchy hierarchy;
   private final Set<ClassNode> initializedClasses;
   private final Set<ClassNode> startedClasses = new LinkedHashSet<>();
@@ -75,7 +73,7 @@ final class InitializationOrder {
     node.fields.stream().filter(field -> field.value == null).forEach(unassignedFields::add);
     initializeClass(node.superName);
     node.methods.stream()
-        .filter(method -> method.name.equals(INITIALIZER))
+        .filter(method -> method.name.equals(Bytecode.INITIALIZER))
         .forEach(this::visitMethod);
     node.fields.forEach(unassignedFields::remove);
   }

@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import dev.tenure.core.hook.RunAbortedError;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -18,6 +19,11 @@ public final class InvalidApplicationException extends IllegalArgumentException 
     initCause(cause);
   }
 
+  /** Returns whether another node, with more memory or a larger stack, might load the same code. */
+  boolean dependsOnNode() {
+    return getCause() instanceof RunAbortedError || getCause() instanceof VirtualMachineError;
+  }
+
   static void throwIfAny(Collection<String> violations) {
     if (!violations.isEmpty()) {
       throw new InvalidApplicationException(violations);
@@ -32,10 +38,6 @@ public final class InvalidApplicationException extends IllegalArgumentException 
             Collectors.joining(
                 "\n  ",
                 "the application cannot be loaded:\n  ",
-                omittedCount > 0
-                    ? "\n  and "
-                        + omittedCount
-                        + " more. The rules apply to every method of every class that a context refers to, directly or not, so few general-purpose libraries pass; use the JDK's equivalent, or copy the methods that you need"
-                    : ""));
+                omittedCount > 0 ? "\n  and " + omittedCount + " more" : ""));
   }
 }

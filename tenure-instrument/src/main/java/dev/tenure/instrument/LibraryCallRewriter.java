@@ -5,6 +5,7 @@ import dev.tenure.core.hook.ContextLogger;
 import dev.tenure.core.hook.CountedRegexes;
 import dev.tenure.core.hook.CountedSearches;
 import dev.tenure.core.hook.FixedLocale;
+import dev.tenure.core.hook.LibraryHooks;
 import dev.tenure.core.hook.OperandMeter;
 import dev.tenure.core.hook.Replaces;
 import java.lang.reflect.Method;
@@ -43,6 +44,7 @@ final class LibraryCallRewriter {
             CountedRegexes.class,
             CountedSearches.class,
             FixedLocale.class,
+            LibraryHooks.class,
             OperandMeter.class)) {
       for (Method method : type.getDeclaredMethods()) {
         Replaces replaces = method.getAnnotation(Replaces.class);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The rules of {@code library-rules.txt}: which library members are allowed, and what they cost.
@@ -43,12 +44,22 @@ final class LibraryPolicy {
   /** Keyed by a scope, or by a scope, a space and a member. */
   private static final Map<String, Rule> RULES = parseRules(readResource());
 
+  /** Caches {@link #findRule}, by its arguments. Several passes look up every call. */
+  private static final Map<List<String>, Rule> JDK_RULES = new ConcurrentHashMap<>();
+
   private LibraryPolicy() {}
 
   /**
    * Returns the rule for a field or method of the library class with internal name {@code owner}.
    */
   static Rule findRule(String owner, String name, String descriptor) {
+    return owner.startsWith("java/")
+        ? JDK_RULES.computeIfAbsent(
+            List.of(owner, name, descriptor), _ -> searchRule(owner, name, descriptor))
+        : searchRule(owner, name, descriptor);
+  }
+
+  private static Rule searchRule(String owner, String name, String descriptor) {
     boolean isJdkException =
         owner.startsWith("java/")
             && ClassHierarchy.findLibraryClass(owner)

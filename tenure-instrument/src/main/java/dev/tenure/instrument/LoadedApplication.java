@@ -17,12 +17,15 @@ import java.util.TreeSet;
 final class LoadedApplication implements ApplicationCode {
   private static final long INITIALIZER_STEP_BUDGET = 100_000_000;
 
-  private final ClassLoader classLoader;
+  private final ApplicationClassLoader classLoader;
   private final List<Class<?>> classes;
   private final Schema schema;
   private final Set<String> initializerRuleIds = new TreeSet<>();
 
-  LoadedApplication(NavigableMap<String, byte[]> classFiles, List<String> initializationOrder) {
+  LoadedApplication(
+      NavigableMap<String, byte[]> classFiles,
+      List<String> initializationOrder,
+      Reachability reachability) {
     classLoader = new ApplicationClassLoader(classFiles);
     classes =
         initializationOrder.stream()
@@ -30,8 +33,9 @@ final class LoadedApplication implements ApplicationCode {
             .filter(type -> !type.isSynthetic())
             .sorted(Comparator.comparing(Class::getName))
             .toList();
-    List<String> violations =
-        new ArrayList<>(new StaticStateValidator(classLoader).findViolations(classes));
+    StaticStateValidator validator = new StaticStateValidator(classLoader, reachability);
+    List<String> violations = new ArrayList<>(validator.findViolations(classes));
+    classLoader.setFrozenObjects(validator.getFrozenObjects());
     try {
       schema = Schema.of(classes);
     } catch (SchemaException e) {

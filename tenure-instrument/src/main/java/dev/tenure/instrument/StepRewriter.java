@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -24,11 +23,9 @@ import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.LookupSwitchInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.MultiANewArrayInsnNode;
-import org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
 /**
@@ -142,19 +139,9 @@ final class StepRewriter {
       if (instruction instanceof LabelNode label) {
         precedingLabels.add(label);
       }
-      getJumpTargets(instruction).filter(precedingLabels::contains).forEach(headers::add);
+      Bytecode.getJumpTargets(instruction).filter(precedingLabels::contains).forEach(headers::add);
     }
     return headers;
-  }
-
-  private static Stream<LabelNode> getJumpTargets(AbstractInsnNode instruction) {
-    return switch (instruction) {
-      case JumpInsnNode jump -> Stream.of(jump.label);
-      case TableSwitchInsnNode table -> Stream.concat(table.labels.stream(), Stream.of(table.dflt));
-      case LookupSwitchInsnNode lookup ->
-          Stream.concat(lookup.labels.stream(), Stream.of(lookup.dflt));
-      default -> Stream.empty();
-    };
   }
 
   /**
@@ -258,8 +245,12 @@ final class StepRewriter {
       case METERED -> meterCall(call, libraryOwner, METERED_CALL_STEPS, hasReceiver);
       case APPENDING -> meterCall(call, libraryOwner, 1, false);
       case UNBOUNDED -> operandChecks.checkCall(requireWorker(), call, libraryOwner);
-      case FORBIDDEN ->
+      case FORBIDDEN -> {
+        if (!LibraryPatches.isTrapped(call)) {
           throw new IllegalStateException("validation accepted " + libraryOwner + "." + call.name);
+        }
+        yield new CodeBuilder();
+      }
     };
   }
 

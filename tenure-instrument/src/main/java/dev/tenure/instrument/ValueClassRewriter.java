@@ -40,8 +40,9 @@ final class ValueClassRewriter {
     this.comparedLibraryTypes = identityAnalysis.listComparedLibraryTypes();
   }
 
-  void addTraits(ClassNode node) {
+  void addTraits(ClassNode node, boolean isSelectable) {
     AnnotationVisitor traits = node.visitAnnotation(Type.getDescriptor(ClassTraits.class), true);
+    traits.visit("isSelectable", isSelectable);
     traits.visit("isComparedByIdentity", identityAnalysis.isComparedByIdentity(node));
     traits.visit(
         "hasExplicitEquals", node.methods.stream().anyMatch(ValueClassRewriter::isExplicitEquals));

@@ -34,15 +34,27 @@ final class SourceCompiler {
 
   /** Compiles {@code source} as {@code app/Subject.java}, and returns the class files by name. */
   static Map<String, byte[]> compileSource(String source) {
+    return compileSources(source, "");
+  }
+
+  /**
+   * Also compiles {@code librarySource}, which has the same imports, in the package {@code lib}.
+   */
+  static Map<String, byte[]> compileSources(String source, String librarySource) {
     JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
     Map<String, byte[]> classFiles = new TreeMap<>();
     StringWriter messages = new StringWriter();
     JavaFileObject sourceFile =
         SimpleJavaFileObject.forSource(URI.create("memory:///app/Subject.java"), PREAMBLE + source);
+    JavaFileObject libraryFile =
+        SimpleJavaFileObject.forSource(
+            URI.create("memory:///lib/Library.java"),
+            PREAMBLE.replace("package app;", "package lib;") + librarySource);
     try (JavaFileManager files =
         captureOutput(compiler.getStandardFileManager(null, null, null), classFiles)) {
       if (!compiler
-          .getTask(messages, files, null, List.of("-proc:none"), null, List.of(sourceFile))
+          .getTask(
+              messages, files, null, List.of("-proc:none"), null, List.of(sourceFile, libraryFile))
           .call()) {
         throw new IllegalStateException("the test source does not compile: " + messages);
       }

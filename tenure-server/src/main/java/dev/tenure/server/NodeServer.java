@@ -26,6 +26,7 @@ import dev.tenure.server.monitor.TracingSettings;
 import dev.tenure.server.security.CertificateExpiry;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.FoundingCheck;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.LoopMesh;
 import dev.tenure.transport.Role;
@@ -200,6 +201,13 @@ public final class NodeServer implements Closeable {
     registerGauge(BackupAge.GAUGE, BackupAge.registerCommand(loops));
     loops.registerCommand(
         NodeStatus.COMMAND, _ -> loops.collectStatus().thenApply(AdminResult::ofSuccess));
+    loops.registerCommand(
+        FoundingCheck.COMMAND,
+        arguments -> {
+          List<String> droppedNames = FoundingCheck.readArguments(arguments);
+          return CompletableFuture.supplyAsync(
+              () -> FoundingCheck.runCommand(runner.getApplication(), droppedNames));
+        });
     if (settings.isFaultInjectionEnabled()) {
       LOG.warn("Node {} accepts commands that inject faults", settings.address());
       FaultInjection.registerCommands(

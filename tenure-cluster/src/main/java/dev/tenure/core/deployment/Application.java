@@ -4,6 +4,7 @@ import dev.tenure.core.execution.ApplicationRunner;
 import dev.tenure.core.execution.RegionalRulesCheck;
 import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.hook.ApplicationCode;
+import java.util.List;
 
 /**
  * One version of the application, loaded on this node.
@@ -16,6 +17,19 @@ public record Application(
     ApplicationRunner runner,
     RegionalRulesCheck rulesCheck,
     boolean isStub) {
+  /** Returns the first version of an application, whose {@code code} is that of {@code bundle}. */
+  public static Application ofFirstVersion(CodeBundle bundle, ApplicationCode code) {
+    return of(bundle, code, VersionHistory.EMPTY);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if this application stores or sends a {@code transient}
+   * field, unless {@code droppedNames} confirm that.
+   */
+  public void checkTransientFields(List<String> droppedNames) {
+    CodeChanges.checkFirstVersion(this, droppedNames);
+  }
+
   static Application of(CodeBundle bundle, ApplicationCode code, VersionHistory history) {
     RegionalRulesCheck rulesCheck = new RegionalRulesCheck(history.rules());
     return new Application(

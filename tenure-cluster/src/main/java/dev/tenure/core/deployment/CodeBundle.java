@@ -49,7 +49,8 @@ public final class CodeBundle {
     return bytes;
   }
 
-  Map<String, byte[]> extractClassFiles() {
+  /** Returns the class files by binary class name. */
+  public Map<String, byte[]> extractClassFiles() {
     ByteReader reader = new ByteReader(bytes);
     reader.requireFormatVersion("code bundle", FORMAT_VERSION);
     Map<String, byte[]> classFiles = new TreeMap<>();

@@ -34,12 +34,9 @@ record CodeChanges(
             .collect(Collectors.toSet());
     return new CodeChanges(
         ParameterOrderCheck.of(running, next),
-        streamTransientFields(next, declared)
-            .filter(field -> !formerPaths.contains(getPath(field)))
-            .map(StoredNames::describeField)
-            .distinct()
-            .sorted()
-            .toList(),
+        describeFields(
+            streamTransientFields(next, declared)
+                .filter(field -> !formerPaths.contains(getPath(field)))),
         running.isStub());
   }
 
@@ -49,11 +46,37 @@ record CodeChanges(
       problems.reportUnlessDropped(
           TRANSIENT_NAME,
           TRANSIENT_NAME,
-          "has no effect on "
-              + String.join(", ", addedTransientFields)
-              + ": such a field is stored, and sent to clients with its object. Remove the field or the modifier.",
+          describeProblem(addedTransientFields),
           "To store and send it");
     }
+  }
+
+  /** See {@link Application#checkTransientFields}. */
+  static void checkFirstVersion(Application application, List<String> droppedNames) {
+    // Most applications are spared the survey of their bytecode.
+    if (droppedNames.contains(TRANSIENT_NAME)
+        || application.code().getClasses().stream()
+            .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+            .noneMatch(field -> Modifier.isTransient(field.getModifiers()))) {
+      return;
+    }
+    List<String> fields =
+        describeFields(streamTransientFields(application, SchemaDescriptor.of(application)));
+    if (!fields.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%1$s %2$s To store and send it, repeat the command with --drop %1$s."
+              .formatted(TRANSIENT_NAME, describeProblem(fields)));
+    }
+  }
+
+  private static List<String> describeFields(Stream<Field> fields) {
+    return fields.map(StoredNames::describeField).distinct().sorted().toList();
+  }
+
+  private static String describeProblem(List<String> transientFields) {
+    return "has no effect on "
+        + String.join(", ", transientFields)
+        + ": such a field is stored, and sent to clients with its object. Remove the field or the modifier.";
   }
 
   private static Stream<Field> streamTransientFields(

@@ -1,18 +1,18 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.core.deployment.CodeBundle;
+import dev.tenure.core.deployment.Application;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeConfig;
 import dev.tenure.core.placement.FoundingPlan;
 import dev.tenure.server.LoopCount;
-import dev.tenure.server.http.JacksonAnnotations;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
 import dev.tenure.server.storage.LoopDirectories;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
+import dev.tenure.server.topology.FoundingCheck;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +57,8 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   @Mixin NodeOptions options = new NodeOptions();
 
+  @Mixin FoundingDropOption drop = new FoundingDropOption();
+
   @Option(names = "--tls", description = "Use TLS, although the nodes listen on loopback.")
   boolean usesTls;
 
@@ -73,10 +75,10 @@ final class ClusterStartCommand implements Callable<Integer> {
     options.getSlowEventThreshold();
     options.getLoopCount();
     LaunchSettings initialSettings = createInitialSettings();
-    CodeBundle bundle = Deployments.readBundle(options.applicationJar);
+    Application application = Deployments.loadApplication(options.applicationJar);
     Path directory = data.directory;
     if (LocalCluster.readSettings(directory).isEmpty()) {
-      JacksonAnnotations.checkJar(options.applicationJar);
+      FoundingCheck.checkApplication(application, drop.droppedNames);
     }
     Files.createDirectories(directory);
     try (Closeable _ = data.lockDirectory()) {
@@ -96,7 +98,7 @@ final class ClusterStartCommand implements Callable<Integer> {
             .saveConfiguration();
       }
       cluster.awaitAllNodes();
-      StartedJar.verifyJar(cluster, options.applicationJar, bundle);
+      StartedJar.verifyJar(cluster, options.applicationJar, application.bundle());
     }
     return ExitCode.OK;
   }

@@ -51,7 +51,7 @@ final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CodeBundle bundle = Deployments.readBundle(applicationJar);
-    JacksonAnnotations.checkJar(applicationJar);
+    JacksonAnnotations.checkClasses(bundle.extractClassFiles());
     try (AdminSession session = cluster.openAdminSession()) {
       System.out.printf(
           "The cluster runs application %s.%n",

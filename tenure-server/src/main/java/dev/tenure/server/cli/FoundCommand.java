@@ -23,6 +23,8 @@ final class FoundCommand implements Callable<Integer> {
 
   @Mixin ClusterOption cluster = new ClusterOption();
 
+  @Mixin FoundingDropOption drop = new FoundingDropOption();
+
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
@@ -42,6 +44,7 @@ final class FoundCommand implements Callable<Integer> {
     try (AdminSession session = new AdminSession(descriptor)) {
       ClusterFounding founding =
           new ClusterFounding(session, descriptor.getAddresses(), /* requiresAllNodes= */ false);
+      founding.enableApplicationCheck(drop.droppedNames);
       long clusterId = awaitClusterId(founding);
       ClusterOption.pinCluster(cluster.descriptorFile, clusterId);
       System.out.printf(

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       CredentialsCommand.class,
       TokensCommand.class,
+      CheckCommand.class,
       DeployCommand.class,
       DeadLettersCommand.class,
       SubscriptionsCommand.class,

@@ -2,13 +2,11 @@ package dev.tenure.server.http;
 
 import dev.tenure.Context;
 import dev.tenure.core.value.TreeMembers;
-import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.http.AnnotatedClass.Target;
 import dev.tenure.server.http.AnnotatedClass.Use;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -73,14 +71,9 @@ public final class JacksonAnnotations {
 
   /**
    * Checks a new version of the application. A stored version must still load, so its classes are
-   * checked only when a request converts them.
+   * checked only when a request converts them. {@code classFiles} are keyed by binary name.
    */
-  public static void checkJar(Path jarFile) {
-    checkClasses(ApplicationLoader.selectClassFiles(jarFile));
-  }
-
-  /** {@code classFiles} are keyed by binary name. */
-  static void checkClasses(Map<String, byte[]> classFiles) {
+  public static void checkClasses(Map<String, byte[]> classFiles) {
     Set<String> problems = new TreeSet<>();
     for (String name : classFiles.keySet()) {
       AnnotatedClass annotated = new AnnotatedClass(name, classFiles::get);

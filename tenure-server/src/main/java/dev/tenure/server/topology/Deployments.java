@@ -2,6 +2,7 @@ package dev.tenure.server.topology;
 
 import dev.tenure.core.admin.AdminClient;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.deployment.Application;
 import dev.tenure.core.deployment.ApplicationDownload;
 import dev.tenure.core.deployment.ApplicationVersion;
 import dev.tenure.core.deployment.CodeBundle;
@@ -9,6 +10,7 @@ import dev.tenure.core.deployment.Confirmations;
 import dev.tenure.core.deployment.Deployer;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.node.TokenRegistry;
 import dev.tenure.core.schema.Schema;
@@ -35,9 +37,14 @@ public final class Deployments {
    * breaks a class rule.
    */
   public static CodeBundle readBundle(Path jarFile) {
+    return loadApplication(jarFile).bundle();
+  }
+
+  /** Like {@link #readBundle}, and also returns the loaded classes. */
+  public static Application loadApplication(Path jarFile) {
     Map<String, byte[]> classFiles = ApplicationLoader.selectClassFiles(jarFile);
-    ApplicationLoader.loadClassFiles(classFiles);
-    return CodeBundle.of(classFiles);
+    ApplicationCode code = ApplicationLoader.loadClassFiles(classFiles);
+    return Application.ofFirstVersion(CodeBundle.of(classFiles), code);
   }
 
   /** Deploys {@code bundle} with only the names of {@code --drop}. */

@@ -45,6 +45,11 @@ class JacksonAnnotationCommandTest {
         new DeployCommand(), "--cluster=" + directory.resolve("cluster.json"), writeAppOption());
   }
 
+  @Test
+  void checkRefusesAnUnsupportedAnnotation() throws Exception {
+    assertRefused(new CheckCommand(), writeAppOption().replaceFirst("--app=", ""));
+  }
+
   private String writeAppOption() throws Exception {
     List<Class<?>> classes = List.of(Employee.class, Employee.Pay.class, getClass());
     return "--app=" + TestApplication.writeJar(directory, classes);

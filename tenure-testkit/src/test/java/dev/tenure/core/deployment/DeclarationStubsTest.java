@@ -139,6 +139,7 @@ class DeclarationStubsTest {
       public Ledger(String id) { this.id = id; %1$s }
       public void fill(int count) { note = new Note(count); %2$s }
       public void label(String text) { note = java.util.Optional.of(text).map(Label::new).get(); }
+      public int getFee() { return kind.getFee(); }
       static { %3$s }
     }
     record Note(int count) {}

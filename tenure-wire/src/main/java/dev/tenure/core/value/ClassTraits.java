@@ -15,6 +15,9 @@ public @interface ClassTraits {
   /** The library types of the operands of {@code ==}, anywhere in the application. */
   Class<?>[] comparedLibraryClasses() default {};
 
+  /** False for a class of a library that no stored or sent type names. No supertype admits it. */
+  boolean isSelectable() default true;
+
   /** Whether the source code declares {@code equals}. */
   boolean hasExplicitEquals();
 

@@ -136,7 +136,7 @@ final class PolymorphicCodec extends ValueCodec {
         .anyMatch(codecs::isComparedByIdentity)) {
       survey.markScalarIdentity();
     }
-    for (Class<?> subtype : codecs.getCatalog().listClasses()) {
+    for (Class<?> subtype : codecs.listSelectableClasses()) {
       if (!declaredClass.isAssignableFrom(subtype)) {
         continue;
       }

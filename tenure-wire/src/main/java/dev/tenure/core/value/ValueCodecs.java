@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +38,7 @@ public final class ValueCodecs {
           Void.class);
 
   private final ClassCatalog catalog;
+  private final Set<Class<?>> unselectableClasses = new HashSet<>();
   private final Map<ValueType, ValueCodec> declaredCodecs = new ConcurrentHashMap<>();
   private final Map<ValueType, ValueCodec> exactCodecs = new ConcurrentHashMap<>();
 
@@ -44,6 +47,12 @@ public final class ValueCodecs {
 
   public ValueCodecs(ClassCatalog catalog) {
     this.catalog = catalog;
+    for (Class<?> type : catalog.listClasses()) {
+      ClassTraits traits = type.getAnnotation(ClassTraits.class);
+      if (traits != null && !traits.isSelectable()) {
+        unselectableClasses.add(type);
+      }
+    }
   }
 
   /**
@@ -115,10 +124,19 @@ public final class ValueCodecs {
     return builtIn != null ? builtIn : catalog.findClass(id);
   }
 
-  /** Returns whether a node finds {@code type} by its id. */
+  /** Returns whether {@code type} may be stored by its id, by which a node finds it. */
   boolean isSelectable(Class<?> type) {
     Class<?> builtIn = BuiltInClasses.findClass(StoredNames.getClassId(type));
-    return builtIn != null ? builtIn == type : !type.isArray() && catalog.allowsClass(type);
+    return builtIn != null
+        ? builtIn == type
+        : !type.isArray() && catalog.allowsClass(type) && !unselectableClasses.contains(type);
+  }
+
+  /** Returns the application's classes that a value of a supertype can have. */
+  List<Class<?>> listSelectableClasses() {
+    return catalog.listClasses().stream()
+        .filter(type -> !unselectableClasses.contains(type))
+        .toList();
   }
 
   /** Unlike {@code computeIfAbsent}, this lets {@code factory} add the codecs of element types. */
