@@ -187,6 +187,15 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     onPartChanged();
   }
 
+  /**
+   * Takes the other shards' access of {@code provisional}, and then reports it as stale, without a
+   * look at this shard's units. It can never commit.
+   */
+  public void prepareProvisionalPlan(Plan provisional) {
+    waitPolicy.expectStalePlan();
+    preparePlan(provisional);
+  }
+
   /** Takes {@code claims} without logging them, and holds them until the attempt is aborted. */
   public void holdAccess(ContextClaims claims) {
     waitPolicy.holdOwnUnits();
@@ -442,9 +451,9 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       } else if (parts.hasPartIn(Part.State.PENDING)) {
         waitingRule.reviewWaits();
         return;
-      } else if (parts.hasPartIn(Part.State.STALE)) {
+      } else if (parts.hasPartIn(Part.State.STALE) || waitPolicy.isStalePlanExpected()) {
         state = State.PLANNING;
-        if (parts.local.state == Part.State.STALE) {
+        if (parts.local.state == Part.State.STALE || waitPolicy.isStalePlanExpected()) {
           waitPolicy.recordPlanStaleInOwnUnits();
         }
         listener.onStale();

@@ -21,6 +21,7 @@ final class WaitPolicy {
   private boolean alwaysHoldsOwnUnits;
   private boolean holdsOwnUnitsUntilWait;
   private boolean hasLostOwnUnits;
+  private boolean isStalePlanExpected;
   private int ownStalePlanCount;
   private int stuckCount;
   private long lastProgressNs;
@@ -73,8 +74,18 @@ final class WaitPolicy {
     hasLostOwnUnits = true;
   }
 
+  /** Makes the current plan count as stale in the own units. */
+  void expectStalePlan() {
+    isStalePlanExpected = true;
+  }
+
+  boolean isStalePlanExpected() {
+    return isStalePlanExpected;
+  }
+
   /** If each change of its own units changes the other parts, taking them last never succeeds. */
   void recordPlanStaleInOwnUnits() {
+    isStalePlanExpected = false;
     holdsOwnUnitsUntilWait = ++ownStalePlanCount >= MAX_PLANS_STALE_IN_OWN_UNITS;
   }
 

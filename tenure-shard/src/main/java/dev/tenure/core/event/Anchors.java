@@ -2,6 +2,7 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.access.Wait;
+import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.CarryRequest;
 import dev.tenure.core.commit.Plan;
@@ -9,7 +10,6 @@ import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.relocation.Obstacle;
-import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
@@ -17,6 +17,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,19 @@ final class Anchors {
     return contended != null ? contended : NearLimits.findContext(plan, events);
   }
 
+  /**
+   * Returns what to fetch again before a hand-down for {@code anchor}; see {@link
+   * ProvisionalPlans}.
+   */
+  Map<Integer, List<RangeRead>> listReadsToRefresh(
+      ContextClaims anchor, EventSpec spec, Proposal proposal, Planner planner) {
+    return canCarryGrant(spec, proposal)
+            && !HandedRuns.isReusable(events, proposal, anchor.context())
+        ? ProvisionalPlans.listUnfetchedReads(
+            proposal.getPlan(), anchor.shard(), planner, events.leader)
+        : Map.of();
+  }
+
   /** Returns the end of an event that moves to {@code shard}, the home of {@code anchor}. */
   EventEnd.HandedDown createHandDown(
       int shard, ContextKey anchor, EventSpec spec, Proposal proposal, Planner planner) {
@@ -54,11 +68,7 @@ final class Anchors {
     byte[] fetchedSlices = planner.encodeFetchedSlices(shard);
     ContextClaims outcomeClaim = spec.outcomeClaim();
     CarryRequest carry = null;
-    if (outcomeClaim != null
-        && spec.handedDownFor() == null
-        && events.leader.isEnabled(Feature.CARRIED_GRANTS)
-        && proposal.isWriteOrRejection()
-        && CarryRequest.isSmallPlan(plan)) {
+    if (outcomeClaim != null && canCarryGrant(spec, proposal)) {
       carry =
           new CarryRequest(
               plan,
@@ -72,7 +82,8 @@ final class Anchors {
     }
     byte[] state =
         carry == null
-            ? HandedState.encodeState(List.of(), fetchedSlices, plan, null, events.leader)
+            ? HandedState.encodeState(
+                List.of(), ProvisionalPlans.NONE, null, fetchedSlices, plan, null, events.leader)
             : HandedState.NONE;
     return new EventEnd.HandedDown(shard, anchor, state, carry, planner.getRoutingShard());
   }
@@ -117,6 +128,14 @@ final class Anchors {
     if (contendedKey != null && !SystemContexts.isSharedTable(context) && !wait.isOutranked()) {
       events.contention.recordWait(context, contendedKey);
     }
+  }
+
+  private boolean canCarryGrant(EventSpec spec, Proposal proposal) {
+    return spec.outcomeClaim() != null
+        && spec.handedDownFor() == null
+        && events.leader.isEnabled(Feature.CARRIED_GRANTS)
+        && proposal.isWriteOrRejection()
+        && CarryRequest.isSmallPlan(proposal.getPlan());
   }
 
   /**
@@ -165,21 +184,13 @@ final class Anchors {
     return true;
   }
 
-  /** A planner that has reused the sender's run has located no context. */
-  private static @Nullable ContextKey findRoutingContext(EventSpec spec, Planner planner) {
-    ContextKey located = planner.getRoutingContext();
-    return located != null || spec.isFollowUp()
-        ? located
-        : Invocation.decode(spec.payload()).findRoutingContext();
-  }
-
   private void recordObstacle(
       EventSpec spec, Plan plan, Planner planner, ContextKey context, int shard) {
     ContextKey anchor = spec.handedDownFor();
     if (anchor != null && !context.isSystem() && plan.hasEffect() && !plan.isLarge()) {
       events.leader.incrementCounter("relocation.obstacles");
       events.relocation.recordObstacle(
-          new Obstacle(plan, anchor, findRoutingContext(spec, planner), context, shard));
+          new Obstacle(plan, anchor, planner.getRoutingContext(), context, shard));
     }
   }
 }

@@ -7,7 +7,6 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
-import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.environment.EventTrace;
 import dev.tenure.core.environment.EventTrace.Phase;
@@ -44,6 +43,7 @@ final class Event implements AttemptListener, RunningEvent {
   private final EventProposals proposals;
   private final EventAttempts attempts;
   private final PlanRefusals refusals;
+  private final EventHandDown handDown;
   private final @Nullable HandedState handedState;
   private EventState state = EventState.CREATED;
   private Planner planner;
@@ -75,6 +75,7 @@ final class Event implements AttemptListener, RunningEvent {
     this.proposals = new EventProposals(events, spec, this);
     this.attempts = new EventAttempts(events, spec, this, adopted);
     this.refusals = new PlanRefusals(leader, this, proposals, attempts);
+    this.handDown = new EventHandDown(events, this, proposals, attempts);
   }
 
   EventSpec getSpec() {
@@ -83,6 +84,14 @@ final class Event implements AttemptListener, RunningEvent {
 
   Planner getPlanner() {
     return planner;
+  }
+
+  @Nullable ContextKey findSenderRoutingContext() {
+    return handedState == null ? null : handedState.getRoutingContext();
+  }
+
+  EventHandDown getHandDown() {
+    return handDown;
   }
 
   PlanRefusals getRefusals() {
@@ -160,24 +169,6 @@ final class Event implements AttemptListener, RunningEvent {
     endEvent(new EventEnd.Completed(EventOutcome.createRefusal(refusal), false, -1));
   }
 
-  /**
-   * Called when {@code shard}, the home of {@code context}, would be a far better coordinator.
-   * Moves the event there if an idempotency key or an outbox has selected this shard, and not its
-   * target.
-   */
-  void onRemoteHome(int shard, ContextKey context) {
-    if (spec.isFollowUp() || spec.hasIdempotencyKey(leader.borrowCursor())) {
-      requestHandDown(shard, context);
-    }
-  }
-
-  /** Moves the event to {@code shard}, the home of {@code context}, if it may be handed down. */
-  void requestHandDown(int shard, ContextKey context) {
-    if (canHandDown() && shard != leader.getShard()) {
-      endEvent(new EventEnd.HandedDown(shard, context, HandedState.NONE, null, -1));
-    }
-  }
-
   @Override
   public void onPrepared() {
     Plan plan = proposals.getPlan();
@@ -237,8 +228,9 @@ final class Event implements AttemptListener, RunningEvent {
   @Override
   public void onWaiting(Wait wait) {
     timeline.enterPhase(Phase.WAITING);
-    if (events.anchors.recordRemoteWait(spec, proposals.getPlan(), planner, wait, canHandDown())) {
-      handDownEvent(wait.position().shard(), wait.position().context());
+    if (events.anchors.recordRemoteWait(
+        spec, proposals.getPlan(), planner, wait, handDown.canHandDown())) {
+      handDown.handDownEvent(wait.position().shard(), wait.position().context());
     }
   }
 
@@ -281,9 +273,12 @@ final class Event implements AttemptListener, RunningEvent {
   /** Hands the event down, defers it or prepares its plan. */
   void submitPlan() {
     Plan plan = proposals.getPlan();
-    ContextClaims anchor = events.anchors.findAnchor(spec, plan, canHandDown());
+    ContextClaims anchor = events.anchors.findAnchor(spec, plan, handDown.canHandDown());
     if (anchor != null && anchor.shard() != leader.getShard()) {
-      handDownEvent(anchor.shard(), anchor.context());
+      if (state != EventState.PLANNING
+          || !handDown.tryRefreshCopies(anchor, () -> planner.planEvent(this::proposeRun))) {
+        handDown.handDownEvent(anchor.shard(), anchor.context());
+      }
       return;
     }
     attempts.rankIfLarge(plan);
@@ -363,6 +358,17 @@ final class Event implements AttemptListener, RunningEvent {
       proposeRun(handedRun);
       return;
     }
+    Plan provisional = handedState == null ? null : handedState.takeProvisionalPlan();
+    if (provisional != null && attempts.hasCarriedGrant()) {
+      leader.incrementCounter("event.provisional_plans");
+      proposals.proposeProvisionalPlan(provisional);
+      enterState(EventState.PREPARING);
+      attempts.getCurrent().prepareProvisionalPlan(provisional);
+      return;
+    } else if (proposals.isProvisional()) {
+      // Other events have written the anchor's units meanwhile, with later times.
+      planner.advanceTime(0);
+    }
     planner.planEvent(this::proposeRun);
     if (state == EventState.PLANNING) {
       attempts.startFirstAttempt();
@@ -414,14 +420,6 @@ final class Event implements AttemptListener, RunningEvent {
     mayBeStaged = true;
     planner.advanceSeed();
     return proposals.getEncodedOutcome();
-  }
-
-  private boolean canHandDown() {
-    return spec.canHandDown() && !attempts.isExclusive() && leader.isEnabled(Feature.HAND_DOWN);
-  }
-
-  private void handDownEvent(int shard, ContextKey anchor) {
-    endEvent(events.anchors.createHandDown(shard, anchor, spec, proposals.getCurrent(), planner));
   }
 
   private void confirmPlan(Runnable onConfirmed) {

@@ -73,6 +73,10 @@ final class EventAttempts {
     }
   }
 
+  boolean hasCarriedGrant() {
+    return attempt != null && attempt.getId().isCarried();
+  }
+
   Attempt getCurrent() {
     return Objects.requireNonNull(attempt);
   }

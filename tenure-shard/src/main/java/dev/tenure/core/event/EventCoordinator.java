@@ -121,10 +121,8 @@ public final class EventCoordinator {
       HandDown handDown,
       @Nullable Attempt adopted,
       Consumer<EventEnd> onEnd) {
-    CarriedGrant grant = handDown.carriedGrant();
     HandedState state =
-        new HandedState(
-            this, fromShard, handDown.slices(), grant == null ? null : grant.wholeContext());
+        new HandedState(this, fromShard, handDown.slices(), handDown.carriedGrant());
     return startTracedEvent(spec, adopted, state, onEnd);
   }
 
@@ -196,6 +194,10 @@ public final class EventCoordinator {
     Slice whole = grant == null ? null : grant.wholeContext();
     return HandedState.encodeState(
         carry.runs(),
+        grant == null || !carry.runs().isEmpty()
+            ? ProvisionalPlans.NONE
+            : ProvisionalPlans.encodePlan(carry.plan(), grant),
+        carry.routingContext(),
         carry.fetchedSlices(),
         carry.plan(),
         whole == null ? null : whole.context(),

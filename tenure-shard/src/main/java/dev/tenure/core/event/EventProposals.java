@@ -70,6 +70,10 @@ final class EventProposals {
     return memory.reserveMemory(spec, proposal);
   }
 
+  void proposeProvisionalPlan(Plan plan) {
+    proposal = Proposal.ofProvisionalPlan(plan);
+  }
+
   /** Proposes the reads of {@code result}, a run that was aborted at its time limit. */
   void proposeOverrun(RunResult result) {
     proposal = createRefusalProposal(getFootprint(result).contexts(), EventRefusals.OVERRUN);
@@ -98,6 +102,10 @@ final class EventProposals {
   /** Returns why a shard has no room for the last plan, or null, and forgets it. */
   @Nullable Refusal takeShardRefusal() {
     return corrections == null ? null : corrections.takeShardRefusal();
+  }
+
+  boolean isProvisional() {
+    return proposal != null && proposal.findRun() == null && proposal.findRefusal() == null;
   }
 
   boolean isSuperseded() {

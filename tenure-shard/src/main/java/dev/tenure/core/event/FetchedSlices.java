@@ -5,6 +5,7 @@ import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -37,6 +38,12 @@ final class FetchedSlices {
         entries.add(new Entry(shard, slice));
       }
     }
+  }
+
+  boolean hasSummary(ContextKey context) {
+    return entries.stream()
+        .map(Entry::slice)
+        .anyMatch(slice -> slice.from().length == 0 && slice.context().equals(context));
   }
 
   /** Only the header guards a final field, so a summary travels whole or not at all. */

@@ -43,28 +43,34 @@ final class HandedRuns {
   static List<byte[]> encodeRuns(
       EventCoordinator events, Proposal proposal, Planner planner, int shard, ContextKey anchor) {
     RunResult.Planned run = proposal.findRun();
-    if (run == null || proposal.getPlan().timeUs() != Demand.NO_TIME || !isPortable(run)) {
+    if (run == null || !isReusable(events, proposal, anchor)) {
       return List.of();
     }
-    byte[] key = events.contendedUnits.findMarkedKey(anchor);
-    ClaimCursor claim = events.leader.borrowCursor();
     ContextClaims claims = findClaims(run, anchor);
-    if (claims != null && (key == null || !claim.moveTo(claims).advanceTo(key))) {
-      key = NearLimits.findKey(claims, events);
-    }
-    if (key == null || claims == null || !claim.moveTo(claims).advanceTo(key)) {
+    ClaimCursor claim = claims == null ? null : findContendedClaim(events, claims);
+    if (claims == null || claim == null || claim.getGuardTag() != GuardTag.INTERVAL) {
       return List.of(encodeRun(run, shard, anchor));
-    } else if (claim.getGuardTag() != GuardTag.INTERVAL) {
-      // The anchor's other events replace a value that this one has read before it arrives.
-      return claim.hasEffect() && claim.getGuardTag() != GuardTag.ANY
-          ? List.of()
-          : List.of(encodeRun(run, shard, anchor));
     }
     RunResult.Planned other =
-        runBeyondBound(events, planner, claims, key, claim.getMin(), claim.getMax());
+        runBeyondBound(events, planner, claims, claim.copyKey(), claim.getMin(), claim.getMax());
     return other == null
         ? List.of(encodeRun(run, shard, anchor))
         : List.of(encodeRun(run, shard, anchor), encodeRun(other, shard, anchor));
+  }
+
+  /** Returns whether the run of {@code proposal} is likely to be valid at {@code anchor}. */
+  static boolean isReusable(EventCoordinator events, Proposal proposal, ContextKey anchor) {
+    RunResult.Planned run = proposal.findRun();
+    if (run == null || proposal.getPlan().timeUs() != Demand.NO_TIME || !isPortable(run)) {
+      return false;
+    }
+    ContextClaims claims = findClaims(run, anchor);
+    ClaimCursor claim = claims == null ? null : findContendedClaim(events, claims);
+    // The anchor's other events replace a value that this one has read before it arrives.
+    return claim == null
+        || !claim.hasEffect()
+        || claim.getGuardTag() == GuardTag.INTERVAL
+        || claim.getGuardTag() == GuardTag.ANY;
   }
 
   /** Returns the {@code encoded} run, or null if a guard on the shard of {@code leader} fails. */
@@ -87,6 +93,17 @@ final class HandedRuns {
     }
     return new RunResult.Planned(
         new Footprint(contexts), reader.readBoolean(), reader.readBytes(), readReport(reader));
+  }
+
+  /** Returns a cursor at the claim for which the event is handed down, or null. */
+  private static @Nullable ClaimCursor findContendedClaim(
+      EventCoordinator events, ContextClaims claims) {
+    byte[] key = events.contendedUnits.findMarkedKey(claims.context());
+    ClaimCursor claim = events.leader.borrowCursor();
+    if (key == null || !claim.moveTo(claims).advanceTo(key)) {
+      key = NearLimits.findKey(claims, events);
+    }
+    return key != null && claim.moveTo(claims).advanceTo(key) ? claim : null;
   }
 
   private static boolean isPortable(RunResult.Planned run) {

@@ -6,6 +6,7 @@ import dev.tenure.core.cache.SliceReader;
 import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.commit.CarriedGrant;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.run.RunResult;
@@ -23,34 +24,41 @@ import org.jspecify.annotations.Nullable;
  * several runs and round trips for each.
  */
 final class HandedState {
-  /** Three empty lists. */
-  static final byte[] NONE =
-      new ByteWriter().writeVarInt(0).writeVarInt(0).writeVarInt(0).toByteArray();
+  /** Three empty lists, no provisional plan and no routing context. */
+  static final byte[] NONE = new byte[5];
 
   private static final int MAX_BYTES = 4096;
 
   private final EventCoordinator events;
   private final int senderShard;
   private final ByteReader reader;
-  private final @Nullable Slice wholeContext;
+  private final @Nullable ContextKey routingContext;
+  private final @Nullable CarriedGrant grant;
 
   /** The encoded runs that have not been used. */
   private final List<byte[]> runs;
 
+  /** Empty if there is none, or it has been taken. */
+  private byte[] provisionalPlan;
+
   private boolean isCached;
 
   HandedState(
-      EventCoordinator events, int senderShard, byte[] encoded, @Nullable Slice wholeContext) {
+      EventCoordinator events, int senderShard, byte[] encoded, @Nullable CarriedGrant grant) {
     this.events = events;
     this.senderShard = senderShard;
     this.reader = new ByteReader(encoded);
-    this.wholeContext = wholeContext;
+    this.grant = grant;
     this.runs = new ArrayList<>(reader.readList(ByteReader::readBytes));
+    this.provisionalPlan = reader.readBytes();
+    this.routingContext = reader.readBoolean() ? ContextKey.readFrom(reader) : null;
   }
 
   /** Omits {@code wholeContext}, whose state travels with a carried grant. */
   static byte[] encodeState(
       List<byte[]> runs,
+      byte[] provisionalPlan,
+      @Nullable ContextKey routingContext,
       byte[] fetchedSlices,
       Plan plan,
       @Nullable ContextKey wholeContext,
@@ -69,8 +77,15 @@ final class HandedState {
         reads.add(new RangeRead(claims.context(), UnitKeys.MIN, UnitKeys.MAX, false, MAX_BYTES));
       }
     }
-    return new ByteWriter()
-        .writeList(runs, (run, writer) -> writer.writeBytes(run))
+    ByteWriter state =
+        new ByteWriter()
+            .writeList(runs, (run, writer) -> writer.writeBytes(run))
+            .writeBytes(provisionalPlan)
+            .writeBoolean(routingContext != null);
+    if (routingContext != null) {
+      routingContext.writeTo(state);
+    }
+    return state
         .writeRaw(fetchedSlices)
         .writeList(SliceReader.readSlices(leader.getStore(), reads), Slice::writeTo)
         .toByteArray();
@@ -93,6 +108,20 @@ final class HandedState {
     return null;
   }
 
+  /** Returns that of the sender's run, or null. */
+  @Nullable ContextKey getRoutingContext() {
+    return routingContext;
+  }
+
+  /** Returns one of the {@link ProvisionalPlans}, at most once, or null. */
+  @Nullable Plan takeProvisionalPlan() {
+    byte[] encoded = provisionalPlan;
+    provisionalPlan = ProvisionalPlans.NONE;
+    return encoded.length == 0 || grant == null
+        ? null
+        : ProvisionalPlans.decodePlan(encoded, grant, events.leader.borrowCursor());
+  }
+
   private void cacheUnits() {
     if (!isCached) {
       isCached = true;
@@ -100,8 +129,8 @@ final class HandedState {
       cache.evictExcess();
       FetchedSlices.cacheSlices(reader, cache, events.leader.getStore());
       reader.readList(Slice::readFrom).forEach(slice -> cache.putSlice(senderShard, slice));
-      if (wholeContext != null) {
-        cache.putSlice(senderShard, wholeContext);
+      if (grant != null && grant.wholeContext() != null) {
+        cache.putSlice(senderShard, grant.wholeContext());
       }
     }
   }

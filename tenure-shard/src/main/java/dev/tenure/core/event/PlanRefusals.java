@@ -41,7 +41,7 @@ final class PlanRefusals {
     ContextKey routingContext = planner.getRoutingContext();
     if (routingContext != null) {
       // The coordinator's own guards are in no message.
-      event.onRemoteHome(planner.getRoutingShard(), routingContext);
+      event.getHandDown().onRemoteHome(planner.getRoutingShard(), routingContext);
     }
     if (!event.hasEnded()) {
       attempts.replaceAttempt();

@@ -251,7 +251,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   }
 
   @Nullable ContextKey getRoutingContext() {
-    return view == null ? null : view.getRoutingContext();
+    return view == null ? listener.findSenderRoutingContext() : view.getRoutingContext();
   }
 
   void finishPlanning() {
@@ -281,6 +281,18 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
       fetchedSlices = fetchedSlices == null ? new FetchedSlices() : fetchedSlices;
       fetchedSlices.addSlice(shard, slice);
     }
+  }
+
+  boolean hasFetchedSummary(ContextKey context) {
+    return fetchedSlices != null && fetchedSlices.hasSummary(context);
+  }
+
+  /** Fetches {@code reads}, although they may be cached, and then runs {@code next}. */
+  void fetchUnits(Map<Integer, List<RangeRead>> reads, Runnable next) {
+    continuation = next;
+    view = null;
+    fetchedShards = reads.keySet();
+    events.fetcher.fetchUnits(reads, this);
   }
 
   /** Returns the encoded {@link FetchedSlices} for a hand-down to {@code shard}. */
@@ -460,12 +472,14 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     int homeShard = runView.getRoutingShard();
     PlanningView.FullScan scan = runView.getFullScan();
     if (scan != null && reads.containsKey(scan.shard())) {
-      listener.requestHandDown(scan.shard(), scan.context());
+      listener.getHandDown().requestHandDown(scan.shard(), scan.context());
     } else if (reads.containsKey(homeShard) && ++homeFetchCount > MAX_HOME_FETCHES) {
-      listener.onRemoteHome(homeShard, Objects.requireNonNull(runView.getRoutingContext()));
+      listener
+          .getHandDown()
+          .onRemoteHome(homeShard, Objects.requireNonNull(runView.getRoutingContext()));
     } else if (spec.isFollowUp() && reads.size() == 1 && ++fetchCount > MAX_FOLLOW_UP_FETCHES) {
-      reads.forEach(
-          (shard, shardReads) -> listener.onRemoteHome(shard, shardReads.getFirst().context()));
+      reads.forEach((shard, shardReads) ->
+          listener.getHandDown().onRemoteHome(shard, shardReads.getFirst().context()));
     }
     if (isFinished) {
       return;

@@ -32,6 +32,11 @@ final class Proposal {
     return new Proposal(plan, run, null);
   }
 
+  /** {@code plan} only takes access for a later one, and so has no outcome. */
+  static Proposal ofProvisionalPlan(Plan plan) {
+    return new Proposal(plan, null, null);
+  }
+
   /** {@code plan} has no effects. A stale read may have caused {@code refusal}. */
   static Proposal ofRefusal(Plan plan, Refusal refusal) {
     return new Proposal(plan, null, refusal);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class HandedRunTest {
   private static final int SENDER = 0;
   private static final int ANCHOR = 1;
+  private static final int THIRD = 2;
 
   /** The value of the contended counter once it is marked. */
   private static final int INITIAL_COUNT = 10;
@@ -264,6 +265,51 @@ class HandedRunTest {
         .hasSize(2);
     assertThat(cluster.countMessages(3, SENDER, ShardMessage.Waiting.class)).isGreaterThan(1);
     assertThat(cluster.countMessages(SENDER, 3, ShardMessage.HandDown.class)).isZero();
+  }
+
+  @Test
+  void anchorRunsAnEventOnceAlthoughItsUnitsChangeWhileAThirdShardPrepares() {
+    ContextKey product = cluster.createContext(THIRD, 1);
+    submitEvent(run -> run.readField(product, 0)).awaitResult();
+    cluster.submitEvent(THIRD, run -> run.assignField(product, 0, 100)).awaitResult();
+    cluster.sentEnvelopes.clear();
+    Gate grant = cluster.holdMessages(THIRD, ANCHOR, ShardMessage.Granted.class);
+
+    Call call = submitEvent(run -> run.incrementField(hot, 0) + run.incrementField(product, 0));
+    cluster.clock.runFor(5);
+    cluster.submitEvent(ANCHOR, run -> run.incrementField(hot, 0)).awaitResult();
+    grant.deliverMessages();
+
+    assertThat(call.awaitResult()).isEqualTo(Integer.toString(INITIAL_COUNT + 2 + 101));
+    assertThat(anchorRunCount).isOne();
+    assertThat(cluster.countMessages(ANCHOR, THIRD, ShardMessage.Prepare.class)).isOne();
+    assertThat(cluster.countMessages(ANCHOR, THIRD, ShardMessage.Fetch.class)).isZero();
+  }
+
+  @Test
+  void effectsOfAProvisionalPlanNeverCommit() {
+    ContextKey product = cluster.createContext(THIRD, 1);
+
+    for (int count = 1; count <= 2; count++) {
+      submitEvent(run -> run.assignField(product, 0, run.incrementField(hot, 0))).awaitResult();
+      cluster.clock.runFor(5);
+
+      assertThat(cluster.readField(product, 0)).isEqualTo(INITIAL_COUNT + count);
+    }
+    assertThat(anchorRunCount).isEqualTo(2);
+  }
+
+  @Test
+  void provisionalGrantIsReleasedIfTheRunDoesNotWriteItsShard() {
+    ContextKey product = cluster.createContext(THIRD, 1);
+    cluster.submitEvent(ANCHOR, run -> run.assignField(hot, 0, 100)).awaitResult();
+
+    submitEvent(run -> run.incrementField(hot, 0) > 100 ? 0 : run.incrementField(product, 0))
+        .awaitResult();
+    cluster.clock.runFor(5);
+
+    assertThat(cluster.countMessages(ANCHOR, THIRD, ShardMessage.Prepare.class)).isOne();
+    assertThat(cluster.readField(product, 0)).isZero();
   }
 
   private long enroll(ScriptedRun run, ContextKey enrolled) {
