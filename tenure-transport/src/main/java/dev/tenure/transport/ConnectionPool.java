@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * method says otherwise. That is the process's only loop, or else a thread of its own that runs no
  * handler, so that a busy loop cannot delay the traffic of its siblings. See journal/packets.md.
  */
-final class ConnectionPool implements WritePacer.Clock {
+final class ConnectionPool implements WritePacer.Host {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
   private static final int TRANSFER_BUFFER_BYTES = 128 << 10;
   private static final long MAX_UNDECODED_REQUEST_BYTES = Runtime.getRuntime().maxMemory() / 16;
@@ -70,6 +70,15 @@ final class ConnectionPool implements WritePacer.Clock {
   @Override
   public long getNowNs() {
     return loop.getNowNs();
+  }
+
+  @Override
+  public double getCoreScarcity() {
+    double scarcity = 0;
+    for (TcpNetwork network : mesh.listNetworks()) {
+      scarcity = Math.max(scarcity, network.getLoop().getPacer().getCoreScarcity());
+    }
+    return scarcity;
   }
 
   @Override
@@ -173,11 +182,6 @@ final class ConnectionPool implements WritePacer.Clock {
   void flushOutput() {
     writePacer.writeDueSlots();
     loop.getPacer().setPollInterval(writePacer.getPollIntervalNs());
-    for (int index = 0; index < mesh.getLoopCount(); index++) {
-      TcpNetwork network = mesh.findNetwork(index);
-      if (network != null) {
-        network.getInbox().flushTasks();
-      }
-    }
+    mesh.listNetworks().forEach(network -> network.getInbox().flushTasks());
   }
 }

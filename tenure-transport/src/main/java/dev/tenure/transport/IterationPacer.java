@@ -48,7 +48,7 @@ public final class IterationPacer {
   private int writeCount;
   private int handoffCount;
   private long pollIntervalNs;
-  private long meanCoreWaitNs;
+  private volatile long meanCoreWaitNs;
   private volatile @Nullable Thread sleeper;
 
   IterationPacer() {
@@ -128,13 +128,19 @@ public final class IterationPacer {
   void recordOversleep(long oversleepNs) {
     if (oversleepNs >= 0) {
       long waitNs = Math.clamp(oversleepNs - TIMER_SLACK_NS, 0, MAX_DURATION_NS / 2);
-      meanCoreWaitNs += (waitNs - meanCoreWaitNs) / MEAN_SAMPLE_COUNT;
+      long oldMeanNs = meanCoreWaitNs;
+      meanCoreWaitNs = oldMeanNs + (waitNs - oldMeanNs) / MEAN_SAMPLE_COUNT;
     }
   }
 
   /** Returns by how much the recent sleeps have overrun, on average. */
   long getMeanCoreWaitNs() {
     return meanCoreWaitNs;
+  }
+
+  /** Returns 0 up to the normal wait for a core, rising to 1 at three times that. Thread-safe. */
+  double getCoreScarcity() {
+    return Math.clamp((meanCoreWaitNs - NORMAL_CORE_WAIT_NS) / (2.0 * NORMAL_CORE_WAIT_NS), 0, 1);
   }
 
   /** Returns how long the loop would sleep if the iteration ended now, or 0 or less. */

@@ -17,12 +17,14 @@ final class WritePacer {
   /** How long output of {@link WritePriority#LOW} waits for other output. */
   static final long LOW_PRIORITY_DELAY_NS = 15_000_000;
 
-  /** The budget has this share of a core for the process, and again for each of its loops. */
-  private static final double BUDGET_SHARE_PER_LOOP =
-      Long.getLong("tenure.writeSharePercent", 10) / 2e2;
+  /** The budget, as a share of one core. */
+  private static final double MIN_BUDGET_SHARE = Long.getLong("tenure.writeSharePercent", 10) / 1e2;
+
+  /** What each loop after the first adds to the budget, unless cores are scarce. */
+  private static final double EXTRA_SHARE_PER_LOOP = MIN_BUDGET_SHARE / 2;
 
   /** The I/O loop also reads, encrypts and copies. */
-  private static final double MAX_BUDGET_SHARE = 6 * BUDGET_SHARE_PER_LOOP;
+  private static final double MAX_EXTRA_SHARE = 4 * EXTRA_SHARE_PER_LOOP;
 
   private static final int INTERVAL_PER_HIGH_PRIORITY_INTERVAL = 5;
   private static final int INTERVAL_PER_POLL_INTERVAL =
@@ -45,7 +47,7 @@ final class WritePacer {
   final class Slot {
     private final Runnable writer;
     private long maxIntervalNs;
-    private long lastWriteNs = clock.getNowNs() - MAX_INTERVAL_NS;
+    private long lastWriteNs = host.getNowNs() - MAX_INTERVAL_NS;
     private long dueNs;
     private boolean isRequested;
     private boolean isListed;
@@ -60,7 +62,7 @@ final class WritePacer {
 
     /** Returns whether output of {@code priority} has to wait for the end of an interval. */
     boolean mustWait(WritePriority priority) {
-      return intervalNs > 0 && computeDueNs(priority) - clock.getNowNs() > 0;
+      return intervalNs > 0 && computeDueNs(priority) - host.getNowNs() > 0;
     }
 
     /** Runs the writer at the end of the first iteration in which {@code priority} may write. */
@@ -94,21 +96,24 @@ final class WritePacer {
       return switch (priority) {
         case HIGH -> lastWriteNs + ownIntervalNs / INTERVAL_PER_HIGH_PRIORITY_INTERVAL;
         case NORMAL -> lastWriteNs + ownIntervalNs;
-        case LOW -> clock.getNowNs() + LOW_PRIORITY_DELAY_NS;
+        case LOW -> host.getNowNs() + LOW_PRIORITY_DELAY_NS;
       };
     }
   }
 
-  /** The I/O loop. */
-  interface Clock {
+  /** The process. */
+  interface Host {
     long getNowNs();
+
+    /** See {@link IterationPacer#getCoreScarcity}. */
+    double getCoreScarcity();
 
     /** Makes {@link #writeDueSlots} run after {@code delayNs}. */
     void scheduleIteration(long delayNs);
   }
 
-  private final Clock clock;
-  private final double budgetShare;
+  private final Host host;
+  private final double extraShare;
   private final List<Slot> slots = new ArrayList<>();
   private long meanWriteCostNs;
   private long windowStartNs;
@@ -116,10 +121,10 @@ final class WritePacer {
   private long timerDueNs;
   private volatile long intervalNs;
 
-  WritePacer(Clock clock, int loopCount) {
-    this.clock = clock;
-    budgetShare = Math.min((loopCount + 1) * BUDGET_SHARE_PER_LOOP, MAX_BUDGET_SHARE);
-    windowStartNs = clock.getNowNs();
+  WritePacer(Host host, int loopCount) {
+    this.host = host;
+    extraShare = Math.min((loopCount - 1) * EXTRA_SHARE_PER_LOOP, MAX_EXTRA_SHARE);
+    windowStartNs = host.getNowNs();
     timerDueNs = windowStartNs;
   }
 
@@ -140,7 +145,7 @@ final class WritePacer {
 
   /** Runs at the end of each iteration. */
   void writeDueSlots() {
-    long nowNs = clock.getNowNs();
+    long nowNs = host.getNowNs();
     if (nowNs - windowStartNs >= WINDOW_NS) {
       adjustInterval(nowNs);
     }
@@ -164,12 +169,13 @@ final class WritePacer {
     long timerDelayNs = timerDueNs - nowNs;
     if (keptCount > 0 && (timerDelayNs <= 0 || timerDelayNs > minDelayNs)) {
       timerDueNs = nowNs + minDelayNs;
-      clock.scheduleIteration(minDelayNs);
+      host.scheduleIteration(minDelayNs);
     }
   }
 
   private void adjustInterval(long nowNs) {
     long elapsedNs = nowNs - windowStartNs;
+    double budgetShare = MIN_BUDGET_SHARE + extraShare * (1 - host.getCoreScarcity());
     double usage = windowWriteCount * meanWriteCostNs / (budgetShare * elapsedNs);
     // An idle process has one long window, which counts as many.
     double factor = Math.pow(Math.clamp(usage, 0.5, 1.5), (double) elapsedNs / WINDOW_NS);

@@ -39,6 +39,27 @@ class IterationPacerTest {
   }
 
   @Test
+  void batchesForTheIoLoopAndThePollIntervalGiveShortIterations() {
+    pacer.countHandoff();
+    assertThat(pacer.getMinimumDurationNs()).isEqualTo(75_000);
+    IntStream.range(0, 40).forEach(_ -> pacer.countHandoff());
+    assertThat(pacer.getMinimumDurationNs()).isEqualTo(500_000);
+    pacer.setPollInterval(300_000);
+    assertThat(getDurationNs(0)).isEqualTo(300_000);
+    assertThat(getDurationNs(1)).isEqualTo(300_000);
+  }
+
+  @Test
+  void scarcityFollowsTheWaitsForACore() {
+    recordOversleeps(120_000);
+    assertThat(pacer.getCoreScarcity()).isZero();
+    recordOversleeps(210_000);
+    assertThat(pacer.getCoreScarcity()).isBetween(0.45, 0.5);
+    recordOversleeps(1_000_000);
+    assertThat(pacer.getCoreScarcity()).isOne();
+  }
+
+  @Test
   void onePauseOfTheProcessBarelyCounts() {
     pacer.recordOversleep(5_000_000_000L);
     assertThat(getDurationNs(1)).isLessThan(400_000);

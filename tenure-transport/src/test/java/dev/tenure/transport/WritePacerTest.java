@@ -7,13 +7,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the pacer in simulated time, with an iteration every 100 µs. */
-class WritePacerTest implements WritePacer.Clock {
+class WritePacerTest implements WritePacer.Host {
   private static final long ITERATION_NS = 100_000;
   private static final long SECOND_NS = 1_000_000_000;
   private static final long ROUND_TRIP_NS = 3_000_000;
 
   private long nowNs;
   private long timerDueNs;
+  private double coreScarcity;
   private long writeCostNs = 20_000;
   private WritePacer pacer = new WritePacer(this, /* loopCount= */ 1);
 
@@ -34,6 +35,11 @@ class WritePacerTest implements WritePacer.Clock {
   @Override
   public long getNowNs() {
     return nowNs;
+  }
+
+  @Override
+  public double getCoreScarcity() {
+    return coreScarcity;
   }
 
   @Override
@@ -60,13 +66,16 @@ class WritePacerTest implements WritePacer.Clock {
   }
 
   @Test
-  void budgetGrowsWithTheLoopsUpToALimit() {
+  void budgetGrowsWithTheLoopsUpToALimitUnlessCoresAreScarce() {
     pacer = new WritePacer(this, /* loopCount= */ 3);
     assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
         .isBetween(9_000, 11_000);
     pacer = new WritePacer(this, /* loopCount= */ 16);
     assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
         .isBetween(13_500, 16_500);
+    coreScarcity = 1;
+    assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
+        .isBetween(4_500, 5_500);
   }
 
   @Test
