@@ -101,7 +101,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               reader.readBoolean(),
               Demand.readFrom(new ByteReader(reader.readBytes()), toShard, cursor),
               reader.readBoolean()
-                  ? new OnePhase(reader.readVarLong(), reader.readNullableBytes())
+                  ? new OnePhase(reader.readVarLong(), reader.readNullableBytes(), null)
                   : null);
       case GRANTED ->
           new Granted(
@@ -190,20 +190,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
   public void writeTo(ByteWriter writer) {
     writer.writeVarInt(fromShard).writeVarInt(toShard);
     switch (message) {
-      case Prepare prepare -> {
-        prepare
-            .demand()
-            .writeTo(
-                writeHead(writer, Type.PREPARE, prepare.attempt())
-                    .writeVarInt(prepare.sequence())
-                    .writeBoolean(prepare.isLogged())
-                    .writeVarLong(prepare.demand().countBytes()));
-        OnePhase onePhase = prepare.onePhase();
-        writer.writeBoolean(onePhase != null);
-        if (onePhase != null) {
-          writer.writeVarLong(onePhase.participantTerm()).writeNullableBytes(onePhase.summary());
-        }
-      }
+      case Prepare prepare -> writePrepare(writer, prepare);
       case Granted granted ->
           granted
               .grant()
@@ -330,6 +317,22 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .writeList(moved.newHomes(), ContextHome::writeTo)
               .writeList(moved.contended(), ContextKey::writeTo);
       case NotLeader _ -> writer.writeEnum(Type.NOT_LEADER);
+    }
+  }
+
+  private static void writePrepare(ByteWriter writer, Prepare prepare) {
+    writeHead(writer, Type.PREPARE, prepare.attempt())
+        .writeVarInt(prepare.sequence())
+        .writeBoolean(prepare.isLogged());
+    OnePhase onePhase = prepare.onePhase();
+    if (onePhase != null && onePhase.encodedDemand() != null) {
+      writer.writeBytes(onePhase.encodedDemand());
+    } else {
+      prepare.demand().writeTo(writer.writeVarLong(prepare.demand().countBytes()));
+    }
+    writer.writeBoolean(onePhase != null);
+    if (onePhase != null) {
+      writer.writeVarLong(onePhase.participantTerm()).writeNullableBytes(onePhase.summary());
     }
   }
 

@@ -35,9 +35,11 @@ public sealed interface ShardMessage {
    * Allows the leader of {@code participantTerm} a {@link OnePhaseCommit} of a prepare.
    *
    * @param summary as in a {@link Commit}
+   * @param encodedDemand at the sender, the prepare's demand. It was encoded a replication round
+   *     earlier, while its objects were in the processor's cache
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record OnePhase(long participantTerm, byte @Nullable [] summary) {}
+  record OnePhase(long participantTerm, byte @Nullable [] summary, byte @Nullable [] encodedDemand) {}
 
   /**
    * All access is held and every guard holds.

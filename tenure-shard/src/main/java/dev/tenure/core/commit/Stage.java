@@ -1,5 +1,7 @@
 package dev.tenure.core.commit;
 
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.access.Demand;
 import dev.tenure.core.commit.ShardMessage.OnePhase;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
@@ -23,6 +25,7 @@ public final class Stage {
   private final AttemptId attempt;
   private final Parts parts;
   private final @Nullable RemotePart lastPart;
+  private final @Nullable OnePhase onePhase;
   private final byte[] outcome;
   private boolean isInDoubt;
   private boolean isDurable;
@@ -39,6 +42,7 @@ public final class Stage {
     this.parts = parts;
     this.lastPart = lastPart;
     this.outcome = outcome;
+    this.onePhase = lastPart == null ? null : createOnePhase(lastPart);
   }
 
   /**
@@ -173,14 +177,13 @@ public final class Stage {
       return;
     }
     isInDoubt = true;
-    lastPart.sendWithheldPrepare(
-        new OnePhase(leader.getLinks().getLeaderTerm(lastPart.shard), findSummary(lastPart)));
+    lastPart.sendWithheldPrepare(onePhase);
   }
 
   /** Adds a one-phase commit, if there was one, to the atomic write of the plan's own effects. */
   void recordOnePhaseCommit() {
     if (lastPart != null && lastPart.isApplied) {
-      byte[] summary = findSummary(lastPart);
+      byte[] summary = Objects.requireNonNull(onePhase).summary();
       if (summary != null) {
         leader.history.recordCommit(attempt, lastPart.shard, summary);
       }
@@ -200,9 +203,15 @@ public final class Stage {
     parts.local.releaseAccess();
   }
 
-  private byte @Nullable [] findSummary(RemotePart part) {
+  private OnePhase createOnePhase(RemotePart part) {
+    Demand demand = parts.getPlannedDemand(part);
+    ByteWriter writer = new ByteWriter((int) demand.countBytes());
+    demand.writeTo(writer);
     byte[] summary = parts.getWriteSummary();
-    return summary != null && WriteSummary.includesShard(summary, part.shard) ? summary : null;
+    return new OnePhase(
+        leader.getLinks().getLeaderTerm(part.shard),
+        summary != null && WriteSummary.includesShard(summary, part.shard) ? summary : null,
+        writer.finishBytes());
   }
 
   private static void sendOrdinaryPrepare(@Nullable RemotePart part) {
