@@ -39,7 +39,8 @@ public sealed interface ShardMessage {
    *     earlier, while its objects were in the processor's cache
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record OnePhase(long participantTerm, byte @Nullable [] summary, byte @Nullable [] encodedDemand) {}
+  record OnePhase(
+      long participantTerm, byte @Nullable [] summary, byte @Nullable [] encodedDemand) {}
 
   /**
    * All access is held and every guard holds.

@@ -1,7 +1,7 @@
 package dev.tenure.core.commit;
 
-import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.ShardMessage.OnePhase;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;

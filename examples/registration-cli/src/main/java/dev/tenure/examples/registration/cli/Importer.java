@@ -48,7 +48,7 @@ import java.util.function.ToIntFunction;
  * <p>An event costs a round trip and log records for each shard that it touches. So a batch has the
  * students of one shard, or the courses of one department, and runs on that shard.
  */
-final class Importer {
+public final class Importer {
   /**
    * A batch of students touches nearly every shard that has a department. Unless its size grows
    * with the shard count, the number of prepares is quadratic; see journal/catalog-import.md.
@@ -75,7 +75,7 @@ final class Importer {
   private final PrintWriter progress;
   private final RequestPipeline pipeline;
 
-  Importer(TenureClient client, Catalog catalog, PrintWriter progress) {
+  public Importer(TenureClient client, Catalog catalog, PrintWriter progress) {
     this.client = client;
     this.catalog = catalog;
     this.progress = progress;
@@ -83,7 +83,7 @@ final class Importer {
   }
 
   /** Returns false, and changes nothing, if the cluster has this catalog completely already. */
-  boolean importCatalog() {
+  public boolean importCatalog() {
     String digest = catalog.computeDigest();
     Optional<Boolean> isComplete = readCompletion(client, pipeline);
     if (isComplete.isPresent()) {

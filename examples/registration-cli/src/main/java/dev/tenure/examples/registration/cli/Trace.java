@@ -99,7 +99,7 @@ public final class Trace implements Workload {
                     getArgument(index, 2))));
   }
 
-  CompletableFuture<? extends Outcome<?>> submitRequest(TenureClient client, int index) {
+  public CompletableFuture<? extends Outcome<?>> submitRequest(TenureClient client, int index) {
     return getOperation(index)
         .submitEvent(client, getArgument(index, 0), getArgument(index, 1), getArgument(index, 2));
   }
