@@ -314,13 +314,7 @@ final class SocketConnection implements Connection {
     router.runWhenReady(() -> {
       relays.attachRouter(router);
       ClientProtocol created =
-          new ClientProtocol(
-              loop,
-              relays,
-              random,
-              counters,
-              router,
-              router.getMap().shardLayout().hashShardCount());
+          new ClientProtocol(loop, relays, random, counters, router, router.getMap().shardLayout());
       if (probesShards) {
         created.probeShards(() -> protocol.complete(created));
       } else {

@@ -2,6 +2,7 @@ package dev.tenure.testkit;
 
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Scheduler;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.testkit.simulation.Packet;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedDisk.Health;
@@ -57,6 +58,7 @@ public final class FaultInjector {
   private final Counters counters = new Counters();
   private Scheduler.Cancellable nextRandomFault = () -> {};
   private boolean hasUnprovenDisk;
+  private boolean hasRequestedShards;
 
   /** Creates an injector whose faults last from 5 ms to {@code maxFaultDuration}, log-uniformly. */
   public FaultInjector(SimulatedCluster cluster, Duration maxFaultDuration) {
@@ -111,6 +113,12 @@ public final class FaultInjector {
     takeDelayedRequests().forEach(cluster.getNetwork()::injectPacket);
   }
 
+  /** Asks the cluster for a few more shards. The request is lost without a metadata leader. */
+  public void addShards() {
+    hasRequestedShards = true;
+    operator.addShards();
+  }
+
   /**
    * Does what {@code tenure recover --disks-intact} does, if a node is lost for good and a fault
    * {@linkplain Fault#needsAllReplicas may need its answer}, but only for the shards whose majority
@@ -121,6 +129,19 @@ public final class FaultInjector {
     if (hasUnprovenDisk && !dataLossNode.isRunning()) {
       cluster.runFor(OPERATOR_DELAY);
       operator.declareDisksIntact(dataLossNode.getAddress());
+    }
+  }
+
+  /**
+   * Does what {@code tenure recover} does for each added shard that cannot start, because one of
+   * its first replicas has lost its node or its disk. Call it after {@link
+   * #declareDisksIntactIfNeeded}.
+   */
+  public void recoverUnstartedShards() {
+    ShardLayout layout = cluster.getShardLayout();
+    if (hasRequestedShards || layout.openShardCount() < layout.shardCount()) {
+      cluster.runFor(OPERATOR_DELAY);
+      operator.recoverUnstartedShards(dataLossNode);
     }
   }
 

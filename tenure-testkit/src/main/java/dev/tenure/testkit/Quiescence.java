@@ -3,9 +3,11 @@ package dev.tenure.testkit;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.node.Redistribution;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
@@ -27,6 +29,24 @@ final class Quiescence {
       }
       if (work != null) {
         return "shard " + shard + " has " + work;
+      }
+    }
+    return findGrowthWork(cluster);
+  }
+
+  private static @Nullable String findGrowthWork(SimulatedCluster cluster) {
+    ShardLayout layout = cluster.getShardLayout();
+    // A node that is down delays the opening by the failure timeout.
+    if (layout.openShardCount() < layout.shardCount()
+        && cluster.getNodes().stream().allMatch(SimulatedNode::isRunning)) {
+      return "added shards have yet to open: " + layout;
+    }
+    for (int shard = 0;
+        layout.hashShardCount() < layout.shardCount() && shard < layout.shardCount();
+        shard++) {
+      ShardHost host = cluster.findLeaderLoop(shard).orElseThrow().getShardHost();
+      if (Redistribution.isDue(Objects.requireNonNull(host.getStore(shard)), layout)) {
+        return "shard " + shard + " has yet to give contexts to added shards";
       }
     }
     return null;

@@ -8,6 +8,8 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.testkit.history.Violation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +25,9 @@ import org.slf4j.LoggerFactory;
 final class RandomOperator {
   private static final Logger LOG = LoggerFactory.getLogger(RandomOperator.class);
   private static final int MAX_MOVED_CONTEXTS = 4;
+  private static final Duration RECOVERY_DELAY = Duration.ofSeconds(3);
   private static final int MAX_JOIN_COUNT = 3;
+  private static final int MAX_ADDED_SHARDS = 4;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -57,6 +62,16 @@ final class RandomOperator {
                   cluster.findLeader(shard).orElseGet(this::pickNode).getAddress(),
                   pickLoop(destination));
         };
+    sendEdit(edit);
+  }
+
+  void addShards() {
+    sendEdit(
+        new MapEditRequest.AddShards(
+            cluster.getShardCount() + random.nextInt(1, MAX_ADDED_SHARDS + 1)));
+  }
+
+  private void sendEdit(MapEditRequest edit) {
     cluster
         .getClients()
         .getFirst()
@@ -113,6 +128,35 @@ final class RandomOperator {
       }
     }
     return false;
+  }
+
+  void recoverUnstartedShards(SimulatedNode dataLossNode) {
+    ClusterMap map = cluster.getMap();
+    List<Integer> shards =
+        IntStream.range(map.shardLayout().openShardCount(), map.getShardCount())
+            .filter(shard ->
+                cluster.findLeaderLoop(shard).isEmpty() && map.getAssignment(shard).isFounding())
+            .boxed()
+            .toList();
+    for (int shard : shards) {
+      SimulatedLoop survivor =
+          cluster.getLoops().stream()
+              .filter(loop ->
+                  loop.getReplicaStatus(shard) != null && !dataLossNode.getLoops().contains(loop))
+              .findFirst()
+              .orElseThrow();
+      LOG.info("Recovering the unstarted shard {} from {}", shard, survivor);
+      survivor.execute(() ->
+          Objects.requireNonNull(survivor.getNode().getReplicationHost())
+              .forceSoleMembership(shard));
+      cluster.awaitLeader(shard);
+    }
+    if (!shards.isEmpty()) {
+      cluster.runFor(RECOVERY_DELAY);
+      if (!new AdminConnection(cluster).reconcileShards().isEmpty()) {
+        throw new Violation("durability", "the recovery of unstarted shards reported damage");
+      }
+    }
   }
 
   private void declareReplicasIntact(int shard) {

@@ -49,12 +49,7 @@ public final class SimulatedClient implements Connection {
     endpoint.attachRouter(router);
     protocol =
         new ClientProtocol(
-            process,
-            endpoint,
-            random,
-            counters,
-            router,
-            router.getMap().shardLayout().hashShardCount());
+            process, endpoint, random, counters, router, router.getMap().shardLayout());
   }
 
   public Address getAddress() {

@@ -204,15 +204,19 @@ public final class SimulatedCluster {
     return getShardLayout().shardCount();
   }
 
-  /** Returns the layout in the newest map that a node is known to have had. */
   public ShardLayout getShardLayout() {
+    return getMap().shardLayout();
+  }
+
+  /** Returns the newest map that a node is known to have had. */
+  ClusterMap getMap() {
     for (SimulatedNode node : nodes) {
       ClusterMap map = node.getNode().getMap();
       if (map != null && map.isSuccessorOf(newestMap)) {
         newestMap = map;
       }
     }
-    return Objects.requireNonNull(newestMap).shardLayout();
+    return Objects.requireNonNull(newestMap);
   }
 
   /**

@@ -129,6 +129,9 @@ public final class SimulatedLoop {
       return;
     }
     for (int group : replication.getGroups()) {
+      if (!Objects.requireNonNull(getNode().getMap()).hasShard(group)) {
+        continue;
+      }
       GroupStatus status = Objects.requireNonNull(replication.getStatus(group));
       Assignment assignment = Objects.requireNonNull(getNode().getMap()).getAssignment(group);
       // Without retiring replicas, no voter is being replaced.

@@ -75,7 +75,8 @@ final class IdealCluster implements Connection {
     network.attachRouter(router);
     int shardCount = router.getMap().shardLayout().hashShardCount();
     protocol =
-        new ClientProtocol(clientLoop, network, random, clientLoop.counters, router, shardCount);
+        new ClientProtocol(
+            clientLoop, network, random, clientLoop.counters, router, ShardLayout.of(shardCount));
   }
 
   /** Runs one round, and then more until {@code condition} holds. */

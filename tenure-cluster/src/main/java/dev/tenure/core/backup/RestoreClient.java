@@ -85,11 +85,17 @@ public final class RestoreClient {
 
   private void checkLayout(ClusterMap map) throws IOException {
     BackupHeader header = backup.getHeader();
-    if (map.getShardCount() != header.shardCount() || map.policy() != header.policy()) {
+    int hashShardCount = header.shardLayout().hashShardCount();
+    if (map.shardLayout().hashShardCount() != hashShardCount || map.policy() != header.policy()) {
       throw new IOException(
           "the backup needs a cluster with --shards %d --placement %s, but this one has %d and %s"
-              .formatted(header.shardCount(), header.policy(), map.getShardCount(), map.policy())
+              .formatted(
+                  hashShardCount, header.policy(), map.shardLayout().hashShardCount(), map.policy())
               .toLowerCase(Locale.ROOT));
+    } else if (!map.shardLayout().equals(header.shardLayout())) {
+      throw new IOException(
+          "the backup has %d shards, but this cluster has %d; restore into a new cluster"
+              .formatted(header.shardCount(), map.getShardCount()));
     }
   }
 

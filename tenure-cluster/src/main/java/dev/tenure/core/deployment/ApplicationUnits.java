@@ -2,11 +2,12 @@ package dev.tenure.core.deployment;
 
 import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.execution.RegionalRules;
+import dev.tenure.core.execution.StoredShardCount;
+import dev.tenure.core.execution.TokenEdit;
 import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.CounterCodec;
-import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ final class ApplicationUnits {
   private final @Nullable Application running;
   private final int ownShard;
   private final ContextUnits own;
-  private final ShardLayout layout;
+  private int shardCount;
 
   /** {@code running} is the current application if the event reads the descriptor. */
   ApplicationUnits(Transaction transaction, @Nullable Application running) {
@@ -35,7 +36,6 @@ final class ApplicationUnits {
     this.running = running;
     this.ownShard = transaction.getView().getCoordinatorShard();
     this.own = openShard(ownShard);
-    this.layout = transaction.getView().getShardLayout();
   }
 
   DeploymentStatus installVersion(Application initial) {
@@ -57,7 +57,7 @@ final class ApplicationUnits {
       }
       // No deployment completes before the founding's shards are installed, so they have no
       // history.
-      if (ownShard >= layout.hashShardCount()) {
+      if (ownShard >= transaction.getView().getShardLayout().hashShardCount()) {
         joinDeployedVersion(primary, encodedVersion);
       }
     }
@@ -174,7 +174,10 @@ final class ApplicationUnits {
     return DeploymentStatus.of(current);
   }
 
-  /** Copies what deployments have written, and makes the later ones include this added shard. */
+  /**
+   * Copies what deployments and edits of tokens have written, and makes the later ones include this
+   * added shard.
+   */
   private void joinDeployedVersion(ContextUnits primary, byte[] encodedVersion) {
     byte[] historyKey = ApplicationKeys.findHistoryKey(encodedVersion);
     if (historyKey != null) {
@@ -185,19 +188,16 @@ final class ApplicationUnits {
     if (descriptor != null && hasDescriptorCopy(ownShard, descriptor)) {
       own.writeUnit(ApplicationKeys.DESCRIPTOR, descriptor);
     }
-    if (CounterCodec.decode(primary.readUnit(SystemContexts.SHARD_COUNT_KEY)) <= ownShard) {
-      primary.writeUnit(SystemContexts.SHARD_COUNT_KEY, CounterCodec.encode(layout.shardCount()));
-    }
+    TokenEdit.copyCallers(transaction, ApplicationKeys.PRIMARY_SHARD);
+    StoredShardCount.recordCoordinator(transaction);
   }
 
-  /** Returns the shard count, and guards that no further shard has copied the version. */
+  /** The node's map can change during a run, whose writes must all cover the same shards. */
   private int countShards() {
-    ContextUnits primary = openShard(ApplicationKeys.PRIMARY_SHARD);
-    if (CounterCodec.decode(primary.readUnit(SystemContexts.SHARD_COUNT_KEY))
-        > layout.shardCount()) {
-      throw new IllegalStateException("the cluster is adding shards; deploy again");
+    if (shardCount == 0) {
+      shardCount = StoredShardCount.countShards(transaction);
     }
-    return layout.shardCount();
+    return shardCount;
   }
 
   private static boolean hasDescriptorCopy(int shard, byte[] descriptor) {

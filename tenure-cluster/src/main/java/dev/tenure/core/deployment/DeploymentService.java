@@ -3,6 +3,7 @@ package dev.tenure.core.deployment;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -119,12 +121,17 @@ public final class DeploymentService {
     environment
         .scheduler()
         .schedule(
-            startupProblem == null ? IDLE_INTERVAL_NS : STARTUP_INTERVAL_NS, this::checkShards);
+            startupProblem == null && isInstalled ? IDLE_INTERVAL_NS : STARTUP_INTERVAL_NS,
+            this::checkShards);
   }
 
   private void installApplication(int shard) {
     ShardHost host = Objects.requireNonNull(node.getShardHost());
-    if (host.getLeader(shard) != null && !installingShards.get(shard)) {
+    ClusterMap map = Objects.requireNonNull(node.getMap());
+    // Deployments must include an installed shard, so every node must know an added one first.
+    boolean isKnown =
+        shard < map.shardLayout().hashShardCount() || !map.getAssignment(shard).isFounding();
+    if (isKnown && host.getLeader(shard) != null && !installingShards.get(shard)) {
       installingShards.set(shard);
       host.submitSystemEvent(
           shard, DeploymentEvents.encodeInstall(), _ -> installingShards.clear(shard));
@@ -193,6 +200,11 @@ public final class DeploymentService {
 
   private Map<Integer, UnitStore> listStores() {
     ShardHost host = node.getShardHost();
-    return host == null ? Map.of() : host.getStores();
+    Map<Integer, UnitStore> stores = new TreeMap<>();
+    if (host != null) {
+      stores.putAll(host.getStores());
+      stores.keySet().removeIf(shard -> shard >= host.getShardLayout().shardCount());
+    }
+    return stores;
   }
 }

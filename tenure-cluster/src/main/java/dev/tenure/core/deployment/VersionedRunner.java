@@ -111,6 +111,11 @@ public final class VersionedRunner implements EventRunner {
   }
 
   @Override
+  public boolean needsInstallation() {
+    return true;
+  }
+
+  @Override
   public String describeContext(ContextKey context) {
     return latest.application.runner().describeContext(context);
   }

@@ -11,8 +11,12 @@ import java.util.Objects;
 /** Presents the shards of a {@link ShardHost} to placement. */
 final class HostedShards implements LocalShards {
   private final ShardHost host;
+  private final Redistribution redistribution;
+  private final boolean needsInstallation;
 
-  HostedShards(ShardHost host) {
+  HostedShards(ShardHost host, Redistribution redistribution, boolean needsInstallation) {
+    this.needsInstallation = needsInstallation;
+    this.redistribution = redistribution;
     this.host = host;
   }
 
@@ -38,6 +42,17 @@ final class HostedShards implements LocalShards {
   @Override
   public StorageUsage getStorageUsage() {
     return new StorageUsage(host.getStorage().getUsedBytes(), host.getStorage().getLimitBytes());
+  }
+
+  @Override
+  public boolean hasGrowthWork() {
+    return redistribution.countPendingShards() > 0
+        || (needsInstallation
+            && host.getLeaders().stream()
+                .map(ShardLeader::getLeaderTerm)
+                .anyMatch(leader ->
+                    leader.getShard() >= host.getShardLayout().openShardCount()
+                        && leader.getStore().getByteCount(SystemContexts.APPLICATION) == 0));
   }
 
   @Override

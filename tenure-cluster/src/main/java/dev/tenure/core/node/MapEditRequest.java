@@ -28,6 +28,7 @@ public sealed interface MapEditRequest extends Message {
       case MoveReplica.TAG ->
           new MoveReplica(reader.readInt(), Address.readFrom(reader), Address.readFrom(reader));
       case MoveLeader.TAG -> new MoveLeader(reader.readInt(), Address.readFrom(reader));
+      case AddShards.TAG -> new AddShards(reader.readInt());
       default -> throw new MalformedDataException("unknown map edit " + tag);
     };
   }
@@ -67,6 +68,21 @@ public sealed interface MapEditRequest extends Message {
     public void writeTo(ByteWriter writer) {
       source.writeTo(writer.writeByte(TAG).writeInt(shard));
       destination.writeTo(writer);
+    }
+  }
+
+  /** Raises the number of shards to {@code shardCount}. */
+  record AddShards(int shardCount) implements MapEditRequest {
+    static final int TAG = 3;
+
+    @Override
+    public ClusterMap applyTo(ClusterMap map) {
+      return MapEdits.addShards(map, shardCount);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeInt(shardCount);
     }
   }
 

@@ -39,6 +39,7 @@ final class NodeServices implements ReplicationHost.Listener {
   private final RoutingService routing;
   private final List<Address> seeds;
   private final ShardHost shards;
+  private final Redistribution redistribution;
   private final BackupService backups;
   private final ReplicationHost replication;
   private final PlacementService placement;
@@ -63,11 +64,16 @@ final class NodeServices implements ReplicationHost.Listener {
             map.shardLayout().hashShardCount(),
             map.policy() == PlacementPolicy.OWNERSHIP,
             config.protocolOptions());
+    this.redistribution = new Redistribution(environment, shards);
     this.backups = new BackupService(environment, shards::getShardLayout);
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
         new PlacementService(
-            environment, maps, replication, new HostedShards(shards), config.controllerOptions());
+            environment,
+            maps,
+            replication,
+            new HostedShards(shards, redistribution, runner.needsInstallation()),
+            config.controllerOptions());
   }
 
   private static Environment confineToCluster(Environment environment, long clusterId) {
@@ -83,11 +89,13 @@ final class NodeServices implements ReplicationHost.Listener {
     recordRecoveries(getMap());
     replication.start();
     placement.start();
+    redistribution.onLayoutChanged(getMap().shardLayout());
   }
 
   void updateMap(ClusterMap map) {
     recordRecoveries(map);
     placement.updateMap(map);
+    redistribution.onLayoutChanged(map.shardLayout());
   }
 
   private void recordRecoveries(ClusterMap map) {
@@ -108,7 +116,9 @@ final class NodeServices implements ReplicationHost.Listener {
     SortedMap<String, List<Integer>> shardsByProblem = new TreeMap<>();
     for (int shard : replication.getGroups()) {
       String problem = Objects.requireNonNull(replication.getStatus(shard)).problem();
-      if (problem != null && getMap().getAssignment(shard).replicas().contains(address)) {
+      if (problem != null
+          && getMap().hasShard(shard)
+          && getMap().getAssignment(shard).replicas().contains(address)) {
         shardsByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(shard);
       }
     }

@@ -31,7 +31,8 @@ sealed interface ClusterMessage extends Message {
               readLoopCount(reader),
               reader.readVarLong(),
               reader.readList(ReplicaReport::readFrom),
-              StorageUsage.readFrom(reader));
+              StorageUsage.readFrom(reader),
+              reader.readBoolean());
       case Split.TAG -> new Split(reader.readVarInt(), reader.readVarInt(), reader.readVarLong());
       case Load.TAG -> new Load(LoopLoad.readFrom(reader), reader.readBoolean());
       case ForeignCluster.TAG -> new ForeignCluster();
@@ -137,7 +138,8 @@ sealed interface ClusterMessage extends Message {
       int loopCount,
       long mapVersion,
       List<ReplicaReport> replicas,
-      StorageUsage storage)
+      StorageUsage storage,
+      boolean hasGrowthWork)
       implements ClusterMessage {
     static final int TAG = 6;
 
@@ -150,6 +152,7 @@ sealed interface ClusterMessage extends Message {
           .writeVarLong(mapVersion)
           .writeList(replicas, ReplicaReport::writeTo);
       storage.writeTo(writer);
+      writer.writeBoolean(hasGrowthWork);
     }
   }
 

@@ -55,18 +55,36 @@ final class ClusterMonitor {
     }
   }
 
+  /** Returns whether {@code node} has missed a poll, apart from one that may be in flight. */
+  boolean isSilent(Address node) {
+    History history = histories.get(node);
+    return history != null && history.unansweredPollCount > 1;
+  }
+
   ClusterView createView(ClusterMap map, long nowNs, Duration failureTimeout) {
     histories
         .keySet()
         .retainAll(map.members().stream().map(Member::address).collect(Collectors.toSet()));
     ClusterView view =
         new ClusterView(
-            new HashMap<>(), new HashSet<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
+            new HashMap<>(),
+            new HashSet<>(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashSet<>());
     histories.forEach((node, history) -> {
       Report report = history.lastReport;
+      if (report != null) {
+        view.mapVersions().put(node, report.mapVersion());
+      }
       if (report != null && history.unansweredPollCount == 0) {
         view.responsiveMembers().put(node, report.member());
         view.storageByNode().put(node, report.storage());
+        if (report.hasGrowthWork()) {
+          view.nodesWithGrowthWork().add(node);
+        }
         for (ReplicaReport replica : report.replicas()) {
           view.replicasByShard()
               .computeIfAbsent(replica.shard(), _ -> new ArrayList<>())

@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param replicasByShard the reports of the responsive members
  * @param eventRates the sustained events per second of each shard that was observed for long enough
  * @param storageByNode the storage of each responsive member's process
+ * @param mapVersions the version of the map that each member last reported as installed
+ * @param nodesWithGrowthWork see {@link LocalShards#hasGrowthWork}
  */
 record ClusterView(
     Map<Address, Member> responsiveMembers,
     Set<Address> timedOutNodes,
     Map<Integer, List<ReplicaReport>> replicasByShard,
     Map<Integer, Double> eventRates,
-    Map<Address, StorageUsage> storageByNode) {
+    Map<Address, StorageUsage> storageByNode,
+    Map<Address, Long> mapVersions,
+    Set<Address> nodesWithGrowthWork) {
   boolean isResponsive(Address node) {
     return responsiveMembers.containsKey(node);
   }

@@ -35,6 +35,13 @@ public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long BALANCER_PAUSE_NS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * Nodes that start together join within this time of each other, and are then planned for
+   * together.
+   */
+  private static final long JOIN_PAUSE_NS = TimeUnit.SECONDS.toNanos(5);
+
   private static final int IDLE_POLLS_PER_TICK = 3;
   private static final int BUSY_POLLS_PER_TICK = 20;
 
@@ -76,6 +83,7 @@ public final class Controller {
   public void editMap(UnaryOperator<ClusterMap> edit, Consumer<OptionalLong> callback) {
     ClusterMap editedMap = edit.apply(map);
     requireStorage(editedMap);
+    requireFounders(editedMap);
     if (!editedMap.assignments().equals(map.assignments())) {
       balancerResumeNs = uptimeNs + BALANCER_PAUSE_NS;
     }
@@ -98,6 +106,7 @@ public final class Controller {
     if (map.findMember(member.address()) == null
         && map.members().size() + loopCount <= FoundingPlan.MAX_NODE_COUNT) {
       environment.counters().increment("placement.members_admitted");
+      balancerResumeNs = Math.max(balancerResumeNs, uptimeNs + JOIN_PAUSE_NS);
       commitMap(MapEdits.setLoopCount(map.withMember(member), member.address(), loopCount));
     }
   }
@@ -110,7 +119,7 @@ public final class Controller {
       commitMap(MapEdits.setLoopCount(map, report.member().address(), report.loopCount()));
     }
     for (ReplicaReport replica : report.replicas()) {
-      if (replica.leadsUnrecordedGeneration(map)) {
+      if (map.hasShard(replica.shard()) && replica.leadsUnrecordedGeneration(map)) {
         environment.counters().increment("placement.recoveries_recorded");
         long generation = Generations.getGeneration(replica.term());
         commitMap(map.withRecovery(replica.shard(), generation, replica.node()));
@@ -134,6 +143,20 @@ public final class Controller {
                   + shard
                   + " does not fit within the storage limit of node "
                   + node.getProcess());
+        }
+      }
+    }
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if a shard that {@code editedMap} adds cannot start.
+   */
+  private void requireFounders(ClusterMap editedMap) {
+    for (int shard = map.getShardCount(); shard < editedMap.getShardCount(); shard++) {
+      for (Address node : editedMap.getAssignment(shard).replicas()) {
+        if (monitor.isSilent(node)) {
+          throw new IllegalArgumentException(
+              "no shard was added, because node " + node.getProcess() + " does not answer");
         }
       }
     }
@@ -177,7 +200,7 @@ public final class Controller {
         balancerResumeNs = uptimeNs + BALANCER_PAUSE_NS;
       }
     }
-    isBusy = draft.hasMoves();
+    isBusy = draft.hasMoves() || GrowthPlanner.isGrowing(map) || uptimeNs < balancerResumeNs;
     commitMap(draft.getMap());
   }
 
@@ -197,6 +220,12 @@ public final class Controller {
   /** Sends a committed map to the nodes that it affects. The others receive it within a sweep. */
   private void announceMap(ClusterMap previousMap, ClusterMap nextMap) {
     SortedSet<Address> affectedNodes = new TreeSet<>();
+    if (nextMap.getShardCount() > previousMap.getShardCount()) {
+      LOG.info(
+          "Raising the shard count from {} to {}",
+          previousMap.getShardCount(),
+          nextMap.getShardCount());
+    }
     for (Member member : subtractMembers(nextMap, previousMap)) {
       if (member.address().loop() == 0) {
         LOG.info(
@@ -205,7 +234,10 @@ public final class Controller {
       affectedNodes.add(member.address());
     }
     subtractMembers(previousMap, nextMap).forEach(member -> affectedNodes.add(member.address()));
-    for (int shard : nextMap.getShardIds()) {
+    if (!nextMap.shardLayout().equals(previousMap.shardLayout())) {
+      nextMap.members().forEach(member -> affectedNodes.add(member.address()));
+    }
+    for (int shard : previousMap.getShardIds()) {
       if (nextMap.getAssignment(shard).generation()
           != previousMap.getAssignment(shard).generation()) {
         nextMap.members().forEach(member -> affectedNodes.add(member.address()));

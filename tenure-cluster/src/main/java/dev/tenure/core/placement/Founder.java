@@ -58,7 +58,7 @@ final class Founder {
       return null;
     }
     long clusterId = environment.random().nextLong(1, Long.MAX_VALUE);
-    return InitialLayout.createMap(
+    return CellLayout.createMap(
         clusterId,
         candidates.values().stream()
             .map(Candidate::join)

@@ -25,7 +25,7 @@ public record FoundingPlan(
     String applicationDigest) {
   static final int MAX_NODE_COUNT = 4096;
   private static final int MAX_SHARD_COUNT = 16_384;
-  private static final int SHARDS_PER_LOOP = 2;
+  static final int SHARDS_PER_LOOP = 2;
 
   public FoundingPlan {
     seeds = seeds.stream().distinct().toList();

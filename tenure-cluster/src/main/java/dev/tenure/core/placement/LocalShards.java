@@ -12,6 +12,12 @@ public interface LocalShards {
 
   StorageUsage getStorageUsage();
 
+  /**
+   * Returns whether a shard that this node leads is an added one without the application, or has
+   * yet to give contexts to added ones.
+   */
+  boolean hasGrowthWork();
+
   /** Returns a count that increases with each event that this node serves as the shard's leader. */
   long getEventCount(int shard);
 

@@ -15,6 +15,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,15 @@ final class MapDraft {
   boolean isMoving(int shard) {
     return view.findLeader(shard) != null
         && !(isSettled(shard) && map.getAssignment(shard).retiring().isEmpty());
+  }
+
+  /** Returns whether each member has installed {@code mapVersion}, or has timed out. */
+  boolean isInstalledEverywhere(long mapVersion) {
+    return map.members().stream()
+        .map(Member::address)
+        .allMatch(node ->
+            view.mapVersions().getOrDefault(node, 0L) >= mapVersion
+                || view.timedOutNodes().contains(node));
   }
 
   boolean hasMoves() {
@@ -190,6 +200,14 @@ final class MapDraft {
   void setMember(Member member, String counterName) {
     map = map.withMember(member);
     members.put(member.address(), member);
+    counters.increment(counterName);
+  }
+
+  /** Adopts {@code newMap}, which adds or opens shards, and counts it under {@code counterName}. */
+  void setShards(ClusterMap newMap, String counterName) {
+    int firstAddedShard = map.getShardCount();
+    map = newMap;
+    IntStream.range(firstAddedShard, map.getShardCount()).forEach(this::indexShard);
     counters.increment(counterName);
   }
 

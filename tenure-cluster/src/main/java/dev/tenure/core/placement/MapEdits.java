@@ -43,6 +43,23 @@ public final class MapEdits {
     return member.state() == State.DRAINING ? setState(map, node, State.ACTIVE) : map;
   }
 
+  /** Adds shards until there are {@code shardCount}. */
+  public static ClusterMap addShards(ClusterMap map, int shardCount) {
+    int capacity = map.shardLayout().getCapacity();
+    if (shardCount < map.getShardCount() || shardCount > capacity) {
+      throw new IllegalArgumentException(
+          "the shard count must be from %d, which the cluster has, to %d, got %d"
+              .formatted(map.getShardCount(), capacity, shardCount));
+    } else if (shardCount == map.getShardCount()) {
+      return map;
+    } else if (map.getMetadataGeneration() > 0) {
+      // A map that the recovery lost may have given the next shard ids to other replicas.
+      throw new IllegalArgumentException(
+          "no shard can be added after a forced recovery of the metadata group; restore a backup into a new cluster");
+    }
+    return CellLayout.addShards(map, shardCount);
+  }
+
   /** Marks all loops of {@code node} as draining again, if a recovered map lists it. */
   static ClusterMap resumeDrain(ClusterMap map, Address node) {
     return setState(map, node, State.DRAINING);

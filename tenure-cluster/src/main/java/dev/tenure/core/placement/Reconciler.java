@@ -61,7 +61,7 @@ final class Reconciler {
     ClusterMap previousMap = map;
     map = newMap;
     List<Integer> hostedShards = map.getHostedShards(self);
-    for (int shard : List.copyOf(replication.getGroups())) {
+    for (int shard : listKnownGroups()) {
       if (!hostedShards.contains(shard)) {
         deleteUnassignedReplica(shard, previousMap);
       }
@@ -74,7 +74,8 @@ final class Reconciler {
       } else {
         replication.joinGroup(shard, assignment.getHosts());
       }
-      if (assignment.handoverVersion() != previousMap.getAssignment(shard).handoverVersion()) {
+      if (previousMap.hasShard(shard)
+          && assignment.handoverVersion() != previousMap.getAssignment(shard).handoverVersion()) {
         handovers.planTransfer(shard);
       }
       reconcileShard(shard);
@@ -82,6 +83,9 @@ final class Reconciler {
   }
 
   void reconcileShard(int shard) {
+    if (!map.hasShard(shard)) {
+      return;
+    }
     Assignment assignment = map.getAssignment(shard);
     replication.requireGeneration(shard, assignment.generation(), assignment.getHosts());
     GroupStatus status = replication.getStatus(shard);
@@ -107,7 +111,8 @@ final class Reconciler {
         environment.process().getLoopCount(),
         map.version(),
         createReports(),
-        shards.getStorageUsage());
+        shards.getStorageUsage(),
+        shards.hasGrowthWork());
   }
 
   /**
@@ -117,14 +122,14 @@ final class Reconciler {
   private boolean wasRemoved() {
     return map.recoveredVersion() > 0
         && map.findMember(self) == null
-        && replication.getGroups().stream()
+        && listKnownGroups().stream()
             .map(shard -> Objects.requireNonNull(replication.getStatus(shard)))
             .allMatch(status -> status.lastGoalVersion() <= map.recoveredVersion());
   }
 
   List<ReplicaReport> createReports() {
     List<ReplicaReport> reports = new ArrayList<>();
-    for (int shard : replication.getGroups()) {
+    for (int shard : listKnownGroups()) {
       GroupStatus status = Objects.requireNonNull(replication.getStatus(shard));
       Assignment assignment = map.getAssignment(shard);
       boolean hasContexts = shard != ClusterMap.METADATA_SHARD;
@@ -147,20 +152,23 @@ final class Reconciler {
     return reports;
   }
 
+  /** The map can lack an added shard if it is a recovered one, or has replaced a lost file. */
+  private List<Integer> listKnownGroups() {
+    return replication.getGroups().stream().filter(map::hasShard).toList();
+  }
+
   private void reconcilePeriodically() {
     List<Integer> hostedShards =
-        replication.getGroups().stream()
-            .filter(shard -> shard != ClusterMap.METADATA_SHARD)
-            .toList();
+        listKnownGroups().stream().filter(shard -> shard != ClusterMap.METADATA_SHARD).toList();
     loads.sampleLoad(
         map,
         hostedShards,
         hostedShards.stream()
             .filter(shard -> Objects.requireNonNull(replication.getStatus(shard)).isLeader())
             .toList());
-    replication.getGroups().forEach(this::reconcileShard);
+    listKnownGroups().forEach(this::reconcileShard);
     handovers.shedLoad(map);
-    if (map.findMember(self) == null && !replication.getGroups().isEmpty()) {
+    if (map.findMember(self) == null && !listKnownGroups().isEmpty()) {
       // A recovered map can lack this node, which the controller then does not poll.
       maps.sendToAll(map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(), createNodeReport());
     }
@@ -178,6 +186,7 @@ final class Reconciler {
     boolean isDropConfirmed =
         map.getMetadataGeneration() == 0
             || (previousMap.getMetadataGeneration() == map.getMetadataGeneration()
+                && previousMap.hasShard(shard)
                 && previousMap.getAssignment(shard).isHostedBy(self));
     if (isStale(map.getAssignment(shard), status) || !isDropConfirmed) {
       environment.counters().increment("placement.stale_deletions_ignored");

@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Plans the changes that keep every shard fully replicated on active members: it tracks the state
- * of members, replaces the replicas of failed and draining ones, and completes moves.
+ * of members, replaces the replicas of failed and draining ones, and completes moves and additions
+ * of shards.
  */
 final class RepairPlanner {
   private final MapDraft draft;
@@ -32,12 +33,17 @@ final class RepairPlanner {
             .toList();
     members.forEach(member -> planner.updateMember(member, leavingMembers));
     shards.forEach(planner::repairShard);
+    GrowthPlanner.planOpening(draft);
   }
 
   /** Drops the retiring replicas of {@code shard}, or records that its Raft group has started. */
   private void completeMove(int shard) {
     Assignment assignment = draft.getMap().getAssignment(shard);
-    if ((!assignment.retiring().isEmpty() || assignment.isFounding()) && draft.isSettled(shard)) {
+    boolean isPending =
+        assignment.isFounding()
+            ? GrowthPlanner.mayEndFounding(draft, shard)
+            : !assignment.retiring().isEmpty();
+    if (isPending && draft.isSettled(shard)) {
       draft.setAssignment(
           shard,
           assignment.withoutRetiring(),

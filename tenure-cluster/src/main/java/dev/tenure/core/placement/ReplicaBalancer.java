@@ -36,7 +36,8 @@ final class ReplicaBalancer {
 
   private ReplicaBalancer() {}
 
-  static void planMoves(MapDraft draft) {
+  /** Separates replicas, and relieves the nodes that near their storage limit. */
+  static void planUrgentMoves(MapDraft draft) {
     ClusterMap map = draft.getMap();
     int attainableOverlap =
         FailureDomains.getAttainableOverlap(map.getActiveProcesses(), map.replicationFactor());
@@ -51,6 +52,10 @@ final class ReplicaBalancer {
         releaseStorage(draft, member.address());
       }
     }
+  }
+
+  static void planMoves(MapDraft draft) {
+    planUrgentMoves(draft);
     LoadTable table =
         new LoadTable(
             draft.getMap(),

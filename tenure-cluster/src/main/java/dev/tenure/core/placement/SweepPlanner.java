@@ -5,8 +5,8 @@ import dev.tenure.core.placement.ClusterMessage.Split;
 import java.util.function.BiConsumer;
 
 /**
- * Orders the planners by priority. Repairs always run. Balancing waits for a healthy cluster, and
- * leaders and contexts move only while no replica does.
+ * Orders the planners by priority. Repairs always run. Balancing waits for a healthy cluster that
+ * has the shards that it needs, and leaders and contexts move only while no replica does.
  */
 final class SweepPlanner {
   private SweepPlanner() {}
@@ -17,7 +17,18 @@ final class SweepPlanner {
   static void planSweep(
       MapDraft draft, ControllerOptions options, BiConsumer<Address, Split> splitSender) {
     RepairPlanner.planRepairs(draft);
-    if (!options.isBalancerEnabled() || !draft.isHealthy()) {
+    if (!options.isBalancerEnabled()
+        || !draft.isHealthy()
+        || GrowthPlanner.isGrowing(draft.getMap())) {
+      return;
+    }
+    if (!draft.getView().nodesWithGrowthWork().isEmpty()) {
+      // The sizes of the shards are uneven only until that ends.
+      ReplicaBalancer.planUrgentMoves(draft);
+      return;
+    }
+    GrowthPlanner.planAddition(draft);
+    if (GrowthPlanner.isGrowing(draft.getMap())) {
       return;
     }
     ReplicaBalancer.planMoves(draft);

@@ -41,6 +41,7 @@ final class ClusterModel {
   final Map<Address, Long> storageLimitsBytes = new HashMap<>();
 
   final List<Split> splits = new ArrayList<>();
+  private final Map<Address, Long> mapVersions = new HashMap<>();
   ClusterMap map;
   long minGoalVersion;
   long maxGoalVersion = Long.MAX_VALUE;
@@ -54,7 +55,7 @@ final class ClusterModel {
             replicationFactor,
             PlacementPolicy.OWNERSHIP,
             "");
-    map = InitialLayout.createMap(7, members, plan);
+    map = CellLayout.createMap(7, members, plan);
     IntStream.range(0, shardCount).forEach(shard -> eventRates.put(shard, 0.0));
   }
 
@@ -155,9 +156,12 @@ final class ClusterModel {
     responsiveMembers.keySet().removeAll(silentNodes);
     Map<Integer, List<ReplicaReport>> reports = new HashMap<>();
     map.getShardIds().forEach(shard -> reports.put(shard, createReports(shard)));
+    IntStream.range(0, map.getShardCount()).forEach(shard -> eventRates.putIfAbsent(shard, 0.0));
     Map<Address, StorageUsage> storage = new HashMap<>();
     storageLimitsBytes.keySet().forEach(node -> storage.put(node, getStorageUsage(node)));
-    return new ClusterView(responsiveMembers, timedOutNodes, reports, eventRates, storage);
+    responsiveMembers.keySet().forEach(node -> mapVersions.put(node, map.version()));
+    return new ClusterView(
+        responsiveMembers, timedOutNodes, reports, eventRates, storage, mapVersions, Set.of());
   }
 
   private List<ReplicaReport> createReports(int shard) {

@@ -8,7 +8,6 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.OutboxKeys;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
@@ -184,19 +183,9 @@ final class Outbox implements SharedRefreshes.FollowUps {
     }
   }
 
-  /** This node's layout may lack an added shard, so only a guard can show that none exists. */
-  private boolean hasShard(int shard) {
-    return shard < transaction.getView().getShardLayout().shardCount()
-        || shard
-            < CounterCodec.decode(
-                transaction
-                    .openSystemContext(0, SystemContexts.APPLICATION)
-                    .readUnit(SystemContexts.SHARD_COUNT_KEY));
-  }
-
   boolean cancelTimer(Timer timer) {
     Matcher id = TIMER_ID.matcher(timer.id());
-    if (!id.matches() || !hasShard(Integer.parseInt(id.group(1)))) {
+    if (!id.matches() || !StoredShardCount.hasShard(transaction, Integer.parseInt(id.group(1)))) {
       throw new IllegalArgumentException(
           "timer id '" + timer.id() + "' was not assigned by this cluster");
     }

@@ -28,7 +28,7 @@ public record TokenEdit(List<Caller> added, List<Caller> removed) implements Mes
 
   /**
    * Edits the coordinator's callers, copies them to every shard, and returns them. So an empty edit
-   * also brings an added or recovered shard up to date.
+   * also brings a recovered shard up to date.
    */
   byte[] applyEdit(Transaction transaction) {
     StateView view = transaction.getView();
@@ -38,10 +38,18 @@ public record TokenEdit(List<Caller> added, List<Caller> removed) implements Mes
     callers.addAll(added);
     removed.forEach(callers::remove);
     transaction.forEachBatchingMisses(
-        IntStream.range(0, view.getShardLayout().shardCount()).boxed().toList(),
+        IntStream.range(0, StoredShardCount.countShards(transaction)).boxed().toList(),
         shard ->
             storeCallers(transaction.openSystemContext(shard, SystemContexts.TOKENS), callers));
     return new ByteWriter().writeList(List.copyOf(callers), Caller::writeTo).toByteArray();
+  }
+
+  /** Gives the coordinator's shard the callers of {@code sourceShard}. */
+  public static void copyCallers(Transaction transaction, int sourceShard) {
+    storeCallers(
+        transaction.openSystemContext(
+            transaction.getView().getCoordinatorShard(), SystemContexts.TOKENS),
+        readCallers(transaction.openSystemContext(sourceShard, SystemContexts.TOKENS)));
   }
 
   private static void storeCallers(ContextUnits units, Set<Caller> callers) {

@@ -5,10 +5,12 @@ import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.RestoreClient;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.Deployments;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ import picocli.CommandLine.Parameters;
 /** {@code tenure restore}. */
 @Command(name = "restore", description = "Restores a backup into a new, running cluster.")
 final class RestoreCommand implements Callable<Integer> {
+  private static final Duration GROWTH_TIMEOUT = Duration.ofMinutes(2);
+
   @Option(
       names = "--cluster",
       paramLabel = "FILE",
@@ -51,6 +55,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
     long startNs = System.nanoTime();
     try (AdminSession session = ClusterOption.openAdminSession(descriptorFile)) {
+      addMissingShards(session, backup.getHeader());
       new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
           .restoreBackup(session.awaitMap());
       Deployments.loadStoredVersion(session);
@@ -61,9 +66,21 @@ final class RestoreCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
+  /** Repeats the growth of the backup's cluster, unless the restore must fail for its founding. */
+  private static void addMissingShards(AdminSession session, BackupHeader header)
+      throws IOException {
+    ClusterMap map = session.awaitMap();
+    if (map.policy() == header.policy()
+        && map.shardLayout().hashShardCount() == header.shardLayout().hashShardCount()
+        && map.shardLayout().openShardCount() < header.shardCount()
+        && map.getShardCount() <= header.shardCount()) {
+      new ClusterOperator(session).addShards(header.shardCount(), GROWTH_TIMEOUT);
+    }
+  }
+
   static void printRequirements(BackupHeader header) {
     System.out.printf(
         "To restore it, start a new cluster with --shards %d --placement %s%n",
-        header.shardCount(), header.policy().name().toLowerCase(Locale.ROOT));
+        header.shardLayout().hashShardCount(), header.policy().name().toLowerCase(Locale.ROOT));
   }
 }

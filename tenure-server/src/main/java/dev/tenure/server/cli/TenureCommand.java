@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       ExplainCommand.class,
       DrainCommand.class,
       MoveCommand.class,
+      AddShardsCommand.class,
       RecoverCommand.class,
       ChangeAddressCommand.class,
       BackupCommand.class,

@@ -142,6 +142,15 @@ public final class ClusterOperator {
             session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT)));
   }
 
+  /** Raises the number of shards to {@code shardCount}, and waits until all are open. */
+  public void addShards(int shardCount, Duration timeout) throws IOException {
+    editMap(new MapEditRequest.AddShards(shardCount));
+    awaitStatus(
+        "the start of the shards",
+        timeout,
+        status -> status.map().shardLayout().openShardCount() >= shardCount);
+  }
+
   /** Returns the result of a {@link FieldInspection} of the context {@code name}. */
   public byte[] inspectContext(String name, boolean isComplete) throws IOException {
     ContextKey context = parseContextName(/* shard= */ 0, name);

@@ -16,6 +16,7 @@ import dev.tenure.core.request.RequestId;
 import dev.tenure.core.request.SubmissionTime;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShardLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -31,7 +32,12 @@ class ClientProtocolTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final ClientProtocol client =
       new ClientProtocol(
-          cluster, cluster, new SplittableRandom(1), new Counters(), cluster, SHARD_COUNT);
+          cluster,
+          cluster,
+          new SplittableRandom(1),
+          new Counters(),
+          cluster,
+          ShardLayout.of(SHARD_COUNT));
   private final List<Completion> completions = new ArrayList<>();
 
   @Test

@@ -36,4 +36,9 @@ public interface EventRunner {
   default String describeContext(ContextKey context) {
     return context.toString();
   }
+
+  /** Returns whether a shard runs no event until the application is installed in its store. */
+  default boolean needsInstallation() {
+    return false;
+  }
 }

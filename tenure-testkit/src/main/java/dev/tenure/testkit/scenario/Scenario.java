@@ -34,6 +34,7 @@ public final class Scenario<C> {
   private static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
   private static final int CLIENT_COUNT = 4;
   private static final int BURST_COUNT = 12;
+  private static final int BURSTS_PER_GROWTH = 6;
   private static final int COMMANDS_PER_SESSION = 5;
 
   private static final long MAX_FAULT_OFFSET_NS = 40_000_000;
@@ -139,6 +140,9 @@ public final class Scenario<C> {
     }
     for (int burst = 0; burst < BURST_COUNT; burst++) {
       workload.listBurstFaults().forEach(injector::injectFault);
+      if (burst % BURSTS_PER_GROWTH == settings.growthBurst()) {
+        injector.addShards();
+      }
       startSessions();
       for (int remaining = random.nextInt(settings.maxFaultsPerBurst() + 1);
           remaining > 0;
@@ -185,6 +189,7 @@ public final class Scenario<C> {
         random.nextInt(EXPIRY_SEED_INTERVAL) == 0 ? injector.takeDelayedRequests() : List.of();
     injector.healFaults();
     injector.declareDisksIntactIfNeeded();
+    injector.recoverUnstartedShards();
     awaitSessions();
     cluster.runUntilSettled();
     recorder.resolveUnknownOutcomes();

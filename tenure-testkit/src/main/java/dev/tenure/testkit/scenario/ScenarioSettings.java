@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *
  * @param maxSessionCount the most requests in flight at once
  * @param exclusiveShare the share of requests that ask for exclusive admission
+ * @param growthBurst the first burst before which the operator adds shards, or -1
  */
 record ScenarioSettings(
     int nodeCount,
@@ -33,9 +34,13 @@ record ScenarioSettings(
     List<Fault> faults,
     int maxFaultsPerBurst,
     Duration maxFaultDuration,
-    int loopCount) {
+    int loopCount,
+    int growthBurst) {
   /** The most with which the search of {@code SerialModelChecker} stays fast. */
   private static final int MAX_SESSION_COUNT = 10;
+
+  /** Added shards open seconds later, and should still meet bursts. */
+  private static final int MAX_GROWTH_BURST = 4;
 
   static ScenarioSettings drawSettings(RandomGenerator random) {
     int nodeCount = random.nextInt(3, 7);
@@ -51,7 +56,8 @@ record ScenarioSettings(
         drawFaults(random),
         1 << random.nextInt(4),
         Duration.ofSeconds(random.nextInt(4) == 0 ? 30 : 3),
-        random.nextBoolean() ? 1 : random.nextInt(2, 4));
+        random.nextBoolean() ? 1 : random.nextInt(2, 4),
+        random.nextInt(4) == 0 ? random.nextInt(MAX_GROWTH_BURST) : -1);
   }
 
   void configureNode(NodeConfig.Builder config) {

@@ -55,6 +55,7 @@ class ScenarioTest {
           "outcome.expired_units",
           "participant.recovered_grants",
           "placement.avoidances",
+          "placement.contexts_redistributed",
           "placement.members_failed",
           "placement.members_removed",
           "replication.conflicts_truncated",

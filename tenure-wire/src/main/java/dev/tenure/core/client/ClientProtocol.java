@@ -90,10 +90,10 @@ public final class ClientProtocol {
       RandomGenerator random,
       Counters counters,
       ShardRouter router,
-      int hashShardCount) {
+      ShardLayout layout) {
     this.scheduler = scheduler;
-    this.homeShards = new HomeShardCache(hashShardCount);
-    this.layout = ShardLayout.of(hashShardCount);
+    this.homeShards = new HomeShardCache(scheduler, layout);
+    this.layout = layout;
     PathRoundTrip path = new PathRoundTrip();
     this.shardFactory =
         shard -> new ShardClient(shard, network, router, homeShards, path, random, counters);

@@ -1,9 +1,12 @@
 package dev.tenure.core.client;
 
+import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.ShardLayout;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most recently used home shards of contexts that do not live on their default shard. A missing
@@ -12,25 +15,52 @@ import java.util.SequencedMap;
 final class HomeShardCache {
   private static final int MAX_ENTRY_COUNT = 1 << 17;
 
+  /**
+   * Requests shift to opened shards over this period. Their nodes have cold code and caches, and
+   * their contexts have yet to arrive.
+   */
+  private static final long SHIFT_PERIOD_NS = TimeUnit.SECONDS.toNanos(20);
+
+  private static final int SHIFT_STEP_COUNT = 1_024;
+
+  private final Scheduler scheduler;
   private ShardLayout layout;
+
+  /** The layout before shards last opened, until {@link #SHIFT_PERIOD_NS} after that. */
+  private @Nullable ShardLayout previousLayout;
+
+  private long openingNs;
   private final SequencedMap<ContextKey, Integer> homeShards =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  HomeShardCache(int shardCount) {
-    this.layout = ShardLayout.of(shardCount);
+  HomeShardCache(Scheduler scheduler, ShardLayout layout) {
+    this.scheduler = scheduler;
+    this.layout = layout;
   }
 
-  /** Forgets all homes once shards have opened, since most contexts then move. */
   void setLayout(ShardLayout newLayout) {
-    if (newLayout.openShardCount() != layout.openShardCount()) {
-      homeShards.clear();
+    if (newLayout.openShardCount() > layout.openShardCount()) {
+      previousLayout = layout;
+      openingNs = scheduler.getNowNs();
     }
     layout = newLayout;
   }
 
   int getHomeShard(ContextKey context) {
     Integer homeShard = homeShards.get(context);
-    return homeShard == null ? layout.getDefaultShard(context) : homeShard;
+    return homeShard == null ? chooseLayout(context).getDefaultShard(context) : homeShard;
+  }
+
+  private ShardLayout chooseLayout(ContextKey context) {
+    if (previousLayout == null) {
+      return layout;
+    }
+    long step = (scheduler.getNowNs() - openingNs) / (SHIFT_PERIOD_NS / SHIFT_STEP_COUNT);
+    if (step >= SHIFT_STEP_COUNT) {
+      previousLayout = null;
+      return layout;
+    }
+    return Math.floorMod(context.hashCode(), SHIFT_STEP_COUNT) < step ? layout : previousLayout;
   }
 
   void putHomeShard(ContextKey context, int homeShard) {

@@ -27,14 +27,6 @@ public final class SystemContexts {
   /** The deployed application. */
   public static final ContextKey APPLICATION = new ContextKey(7, "");
 
-  /**
-   * In {@link #APPLICATION} of shard 0, the shard count as a counter, once shards have been added.
-   * Each added shard raises it, if necessary, before it runs an event. Unlike a node's map, it can
-   * be guarded.
-   */
-  @SuppressWarnings("MutablePublicArray")
-  public static final byte[] SHARD_COUNT_KEY = UnitKeys.createFieldKey(8);
-
   /** The progress of a restore from a backup. */
   public static final ContextKey RESTORE = new ContextKey(8, "");
 
