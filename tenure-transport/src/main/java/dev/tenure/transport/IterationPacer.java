@@ -31,7 +31,7 @@ public final class IterationPacer {
   private static final long NS_PER_WRITE = 75_000;
 
   /** Batches for the I/O loop cost no packets, so they lengthen an iteration only up to this. */
-  private static final long MAX_HANDOFF_DURATION_NS = 1_000 * Long.getLong("tenure.handoffUs", 500);
+  private static final long MAX_HANDOFF_DURATION_NS = 500_000;
 
   /** By how much Linux lets any sleep overrun, which is no wait for a core. */
   private static final long TIMER_SLACK_NS = 50_000;

@@ -4,49 +4,37 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps the socket writes of a process within its budget, by a minimum interval between two writes
- * to one connection. Used on the I/O loop only. See journal/packets.md.
+ * Keeps the socket writes of a process within two {@link WriteBudget}s. Used on the I/O loop only.
+ * See journal/packets.md.
  *
- * <p>The budget is a share of one core, and a write counts with the measured duration of a small
- * one. The interval is zero within the budget, and rises while the process exceeds it. A
- * connection's interval never exceeds two of its round trips, so pacing cannot dominate a latency.
+ * <p>Writes to <em>near</em> peers, whose round trip is short, set the <em>poll interval</em>: a
+ * short minimum duration of the I/O loop's iterations. All writes set the <em>write interval</em>:
+ * a minimum time between two writes to one connection. That can cost milliseconds, so its budget is
+ * larger, and a connection never waits for more than two of its round trips.
  */
 final class WritePacer {
-  static final long MAX_INTERVAL_NS = 1_000 * Long.getLong("tenure.maxWriteIntervalUs", 5_000);
-
   /** How long output of {@link WritePriority#LOW} waits for other output. */
   static final long LOW_PRIORITY_DELAY_NS = 15_000_000;
 
-  /** The budget, as a share of one core. */
-  private static final double MIN_BUDGET_SHARE = Long.getLong("tenure.writeSharePercent", 10) / 1e2;
-
-  /** What each loop after the first adds to the budget, unless cores are scarce. */
-  private static final double EXTRA_SHARE_PER_LOOP = MIN_BUDGET_SHARE / 2;
-
-  /** The I/O loop also reads, encrypts and copies. */
-  private static final double MAX_EXTRA_SHARE = 4 * EXTRA_SHARE_PER_LOOP;
-
+  private static final long MAX_INTERVAL_NS = 5_000_000;
   private static final int INTERVAL_PER_HIGH_PRIORITY_INTERVAL = 5;
-  private static final int INTERVAL_PER_POLL_INTERVAL =
-      Integer.getInteger("tenure.pollDivisor", 16);
+  private static final int INTERVAL_PER_POLL_INTERVAL = 16;
   private static final int MAX_ROUND_TRIPS_PER_INTERVAL = 2;
-  private static final long WINDOW_NS = 20_000_000;
+  private static final long MAX_NEAR_ROUND_TRIP_NS = 500_000;
 
-  /** Lets an interval of zero grow, and a small one return to zero. */
-  private static final long INTERVAL_OFFSET_NS = 200_000;
+  // The budgets, as shares of one core.
+  private static final double TOTAL_SHARE = 0.25;
+  private static final double NEAR_SHARE = 0.1;
 
-  /** A larger write mostly pays for its bytes, which batching does not save. */
-  private static final int SMALL_WRITE_BYTES = 8 << 10;
+  /** What each loop after the first adds to {@link #NEAR_SHARE}, unless cores are scarce. */
+  private static final double EXTRA_SHARE_PER_LOOP = 0.05;
 
-  /** A longer write has lost its core. */
-  private static final long MAX_WRITE_COST_NS = 200_000;
-
-  private static final int MEAN_SAMPLE_COUNT = 64;
+  private static final double MAX_EXTRA_SHARE = 0.2;
 
   /** The pacing state of one connection. */
   final class Slot {
     private final Runnable writer;
-    private long maxIntervalNs;
+    private long roundTripNs;
     private long lastWriteNs = host.getNowNs() - MAX_INTERVAL_NS;
     private long dueNs;
     private boolean isRequested;
@@ -56,13 +44,13 @@ final class WritePacer {
       this.writer = writer;
     }
 
-    void setRoundTrip(long roundTripNs) {
-      maxIntervalNs = MAX_ROUND_TRIPS_PER_INTERVAL * roundTripNs;
+    void setRoundTrip(long newRoundTripNs) {
+      roundTripNs = newRoundTripNs;
     }
 
     /** Returns whether output of {@code priority} has to wait for the end of an interval. */
     boolean mustWait(WritePriority priority) {
-      return intervalNs > 0 && computeDueNs(priority) - host.getNowNs() > 0;
+      return getIntervalNs() > 0 && computeDueNs(priority) - host.getNowNs() > 0;
     }
 
     /** Runs the writer at the end of the first iteration in which {@code priority} may write. */
@@ -84,15 +72,14 @@ final class WritePacer {
 
     void recordWrite(long startNs, long endNs, int byteCount) {
       lastWriteNs = startNs;
-      windowWriteCount++;
-      if (byteCount <= SMALL_WRITE_BYTES) {
-        long costNs = Math.min(endNs - startNs, MAX_WRITE_COST_NS);
-        meanWriteCostNs += (costNs - meanWriteCostNs) / MEAN_SAMPLE_COUNT;
+      totalBudget.recordWrite(endNs - startNs, byteCount);
+      if (roundTripNs <= MAX_NEAR_ROUND_TRIP_NS) {
+        nearBudget.recordWrite(endNs - startNs, byteCount);
       }
     }
 
     private long computeDueNs(WritePriority priority) {
-      long ownIntervalNs = Math.min(intervalNs, maxIntervalNs);
+      long ownIntervalNs = Math.min(getIntervalNs(), MAX_ROUND_TRIPS_PER_INTERVAL * roundTripNs);
       return switch (priority) {
         case HIGH -> lastWriteNs + ownIntervalNs / INTERVAL_PER_HIGH_PRIORITY_INTERVAL;
         case NORMAL -> lastWriteNs + ownIntervalNs;
@@ -115,11 +102,11 @@ final class WritePacer {
   private final Host host;
   private final double extraShare;
   private final List<Slot> slots = new ArrayList<>();
-  private long meanWriteCostNs;
+  private final WriteBudget totalBudget = new WriteBudget(MAX_INTERVAL_NS);
+  private final WriteBudget nearBudget =
+      new WriteBudget(MAX_INTERVAL_NS / INTERVAL_PER_POLL_INTERVAL);
   private long windowStartNs;
-  private int windowWriteCount;
   private long timerDueNs;
-  private volatile long intervalNs;
 
   WritePacer(Host host, int loopCount) {
     this.host = host;
@@ -135,19 +122,19 @@ final class WritePacer {
 
   /** Thread-safe. */
   long getIntervalNs() {
-    return intervalNs;
+    return totalBudget.getIntervalNs();
   }
 
   /** Returns how long the I/O loop's iterations should last, so that they share wake-ups too. */
   long getPollIntervalNs() {
-    return intervalNs / INTERVAL_PER_POLL_INTERVAL;
+    return Math.max(nearBudget.getIntervalNs(), getIntervalNs() / INTERVAL_PER_POLL_INTERVAL);
   }
 
   /** Runs at the end of each iteration. */
   void writeDueSlots() {
     long nowNs = host.getNowNs();
-    if (nowNs - windowStartNs >= WINDOW_NS) {
-      adjustInterval(nowNs);
+    if (nowNs - windowStartNs >= WriteBudget.WINDOW_NS) {
+      finishWindow(nowNs);
     }
     long minDelayNs = Long.MAX_VALUE;
     int keptCount = 0;
@@ -173,15 +160,10 @@ final class WritePacer {
     }
   }
 
-  private void adjustInterval(long nowNs) {
+  private void finishWindow(long nowNs) {
     long elapsedNs = nowNs - windowStartNs;
-    double budgetShare = MIN_BUDGET_SHARE + extraShare * (1 - host.getCoreScarcity());
-    double usage = windowWriteCount * meanWriteCostNs / (budgetShare * elapsedNs);
-    // An idle process has one long window, which counts as many.
-    double factor = Math.pow(Math.clamp(usage, 0.5, 1.5), (double) elapsedNs / WINDOW_NS);
-    double adjustedNs = (intervalNs + INTERVAL_OFFSET_NS) * factor - INTERVAL_OFFSET_NS;
-    intervalNs = Math.clamp((long) adjustedNs, 0, MAX_INTERVAL_NS);
+    totalBudget.finishWindow(elapsedNs, TOTAL_SHARE);
+    nearBudget.finishWindow(elapsedNs, NEAR_SHARE + extraShare * (1 - host.getCoreScarcity()));
     windowStartNs = nowNs;
-    windowWriteCount = 0;
   }
 }

@@ -49,16 +49,16 @@ class WritePacerTest implements WritePacer.Host {
 
   @Test
   void delaysNothingWithinTheBudget() {
-    writeCostNs = 2_000;
+    writeCostNs = 10_000;
     assertThat(measureWriteRate(createConnections(2), WritePriority.NORMAL)).isEqualTo(20_000);
-    assertThat(pacer.getIntervalNs()).isZero();
+    assertThat(pacer.getPollIntervalNs()).isZero();
   }
 
   @Test
   void rateOfWritesFollowsTheirCost() {
     List<CountingConnection> connections = createConnections(10);
-    double budgetNs = 0.1 * SECOND_NS;
-    for (long costNs : new long[] {20_000, 5_000, 30_000}) {
+    double budgetNs = 0.25 * SECOND_NS;
+    for (long costNs : new long[] {50_000, 12_000, 80_000}) {
       writeCostNs = costNs;
       assertThat(measureWriteRate(connections, WritePriority.NORMAL) * costNs / budgetNs)
           .isBetween(0.9, 1.1);
@@ -66,16 +66,14 @@ class WritePacerTest implements WritePacer.Host {
   }
 
   @Test
-  void budgetGrowsWithTheLoopsUpToALimitUnlessCoresAreScarce() {
-    pacer = new WritePacer(this, /* loopCount= */ 3);
-    assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
-        .isBetween(9_000, 11_000);
-    pacer = new WritePacer(this, /* loopCount= */ 16);
-    assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
-        .isBetween(13_500, 16_500);
+  void nearPeersHaveASmallerBudgetThatGrowsWithTheLoopsUnlessCoresAreScarce() {
+    writeCostNs = 18_000;
+    assertThat(measurePollIntervalNs(/* loopCount= */ 1)).isEqualTo(312_500);
+    assertThat(pacer.getIntervalNs()).isZero();
+    assertThat(measurePollIntervalNs(/* loopCount= */ 2)).isEqualTo(312_500);
+    assertThat(measurePollIntervalNs(/* loopCount= */ 3)).isZero();
     coreScarcity = 1;
-    assertThat(measureWriteRate(createConnections(10), WritePriority.NORMAL))
-        .isBetween(4_500, 5_500);
+    assertThat(measurePollIntervalNs(/* loopCount= */ 16)).isEqualTo(312_500);
   }
 
   @Test
@@ -122,6 +120,13 @@ class WritePacerTest implements WritePacer.Host {
     assertThat(connection.writeCount).isEqualTo(2);
     runSecond(() -> {});
     assertThat(connection.writeCount).isEqualTo(2);
+  }
+
+  private long measurePollIntervalNs(int loopCount) {
+    pacer = new WritePacer(this, loopCount);
+    measureWriteRate(
+        List.of(new CountingConnection(/* roundTripNs= */ 30_000)), WritePriority.NORMAL);
+    return pacer.getPollIntervalNs();
   }
 
   private List<CountingConnection> createConnections(int count) {
