@@ -41,7 +41,7 @@ public record ProtocolOptions(
           Runtime.getRuntime().maxMemory(),
           30_000_000_000L,
           StoreLayout.DEFAULT,
-          65);
+          60);
 
   /**
    * An optimization. None of them changes any result; journal/admission-and-commit.md has their

@@ -182,7 +182,7 @@ public final class ShardLinks {
   }
 
   void recordOnePhasePreference(int shard, boolean isPreferred) {
-    links[shard].prefersOnePhase = isPreferred;
+    getLink(shard).prefersOnePhase = isPreferred;
   }
 
   /**
@@ -190,7 +190,7 @@ public final class ShardLinks {
    * cannot be refused until that shard answers.
    */
   boolean acceptsOnePhase(int shard) {
-    return links[shard].prefersOnePhase && links[shard].leaderTerm != 0 && isAnswering(shard);
+    return getLink(shard).prefersOnePhase && getLeaderTerm(shard) != 0 && isAnswering(shard);
   }
 
   public void forgetLeaderTerm(int shard) {

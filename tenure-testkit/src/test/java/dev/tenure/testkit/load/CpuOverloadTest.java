@@ -60,7 +60,8 @@ class CpuOverloadTest {
 
   @Test
   void threefoldLoadWithRetriesKeepsGoodputAndRecovers() {
-    assertThreefoldLoadKeepsGoodput(CAPACITY * 12 / 10, /* expectedHandoverCount= */ 0);
+    assertThreefoldLoadKeepsGoodput(
+        CAPACITY, /* onsetSeconds= */ 2, CAPACITY * 12 / 10, /* expectedHandoverCount= */ 0);
   }
 
   @Nested
@@ -84,7 +85,8 @@ class CpuOverloadTest {
 
     @Test
     void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
-      assertThreefoldLoadKeepsGoodput(RELIEVED_CAPACITY, /* expectedHandoverCount= */ 1);
+      assertThreefoldLoadKeepsGoodput(
+          CAPACITY, /* onsetSeconds= */ 2, RELIEVED_CAPACITY, /* expectedHandoverCount= */ 1);
     }
   }
 
@@ -95,6 +97,8 @@ class CpuOverloadTest {
       placement = PlacementPolicy.SCATTER,
       isBalancerEnabled = false)
   class WithOnePhaseCommits {
+    private static final int ONE_PHASE_CAPACITY = 7_000;
+
     @Test
     void busyLeaderSustainsMoreAndStopsAskingForThemWhenTheLoadFalls() {
       Phase busy = load.runPhase(CAPACITY * 14 / 10, 1_500);
@@ -107,15 +111,44 @@ class CpuOverloadTest {
       assertThat(busy.maxLatencyMs).isLessThan(2 * NORMAL_LATENCY_MS);
       assertThat(getCount("coordinator.one_phase_commits")).isPositive().isEqualTo(onePhaseCount);
     }
+
+    /**
+     * The onset lasts for the whole burst delay, by which every queue is known to be overloaded.
+     */
+    @Test
+    void threefoldLoadWithRetriesKeepsGoodputAndRecovers() {
+      assertThreefoldLoadKeepsGoodput(
+          ONE_PHASE_CAPACITY,
+          /* onsetSeconds= */ 3,
+          ONE_PHASE_CAPACITY * 12 / 10,
+          /* expectedHandoverCount= */ 0);
+    }
+
+    @Test
+    void pauseOfTheBusyLeaderDelaysNoRequestForASecond() {
+      Phase busy = load.runPhase(CAPACITY, 500);
+      assertThat(getCount("coordinator.one_phase_commits")).isPositive();
+      hotNode.pause();
+      Phase pause = load.runPhase(CAPACITY, 1_500);
+      hotNode.resume();
+      Phase resumed = load.runPhase(CAPACITY, 500);
+      load.awaitOutcomes();
+
+      assertThat(List.of(busy, pause, resumed))
+          .allSatisfy(phase -> assertThat(phase.failureReasons).isEmpty())
+          .allSatisfy(phase -> assertThat(phase.maxLatencyMs).isLessThan(1_000));
+    }
   }
 
-  private void assertThreefoldLoadKeepsGoodput(int maxGoodput, int expectedHandoverCount) {
+  private void assertThreefoldLoadKeepsGoodput(
+      int capacity, int onsetSeconds, int maxGoodput, int expectedHandoverCount) {
+    int normalRate = capacity * 8 / 10;
     List<Long> initialFailureCounts = countLeaderFailures();
     long initialHandoverCount = getCount("placement.leaders_shed");
-    Phase onset = load.runPhase(3 * CAPACITY, 2_000, 5);
-    Phase overload = load.runPhase(3 * CAPACITY, 4_000, 5);
-    Phase recovery = load.runPhase(NORMAL_RATE, 2_000);
-    Phase recovered = load.runPhase(NORMAL_RATE, 500);
+    Phase onset = load.runPhase(3 * capacity, 1_000 * onsetSeconds, 5);
+    Phase overload = load.runPhase(3 * capacity, 4_000, 5);
+    Phase recovery = load.runPhase(normalRate, 2_000);
+    Phase recovered = load.runPhase(normalRate, 500);
     load.awaitOutcomes();
 
     assertThat(List.of(onset, overload, recovery))
@@ -126,10 +159,10 @@ class CpuOverloadTest {
 
     assertThat(getCount("placement.leaders_shed") - initialHandoverCount)
         .isEqualTo(expectedHandoverCount);
-    assertThat(onset.commitCount / 2).isGreaterThan(NORMAL_RATE);
-    assertThat(overload.commitCount / 4).isBetween(NORMAL_RATE, maxGoodput);
+    assertThat(onset.commitCount / onsetSeconds).isGreaterThan(normalRate);
+    assertThat(overload.commitCount / 4).isBetween(normalRate, maxGoodput);
     assertThat(overload.maxLatencyMs).isLessThan(1_000);
-    assertThat(load.getMaxPendingCount()).isLessThan(4 * CAPACITY);
+    assertThat(load.getMaxPendingCount()).isLessThan(4 * capacity);
     assertThat(recovered.failureReasons).isEmpty();
     assertThat(recovered.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
   }

@@ -15,8 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events of five other shards, each of which needs the root and one of 40 branches on shard 0. */
 class SpreadingTest {
@@ -27,21 +28,24 @@ class SpreadingTest {
   /** A prepare and a commit for each event then take nearly all of the loop's time. */
   private static final Duration SATURATING_MESSAGE_COST = Duration.ofNanos(40_000);
 
-  private final SimulatedCluster cluster =
-      Clusters.createBuilder(VISITOR_COUNT + 1)
-          .configureNodes(config ->
-              config
-                  .setShardCount(VISITOR_COUNT + 1)
-                  .setProtocolOptions(ProtocolOptions.parse(List.of("one-phase-commit"))))
-          .start();
-  private final TenureClient client = cluster.getClient();
-  private final Ref<TreeNode> root = Clusters.createOnShard(cluster, 0);
-  private final List<Ref<TreeNode>> visitors = listChildren(root, 0, VISITOR_COUNT);
-  private final List<Ref<TreeNode>> branches =
-      listChildren(root, VISITOR_COUNT, VISITOR_COUNT + BRANCH_COUNT);
+  private SimulatedCluster cluster;
+  private TenureClient client;
+  private Ref<TreeNode> root;
+  private List<Ref<TreeNode>> visitors;
+  private List<Ref<TreeNode>> branches;
 
-  @BeforeEach
-  void createTree() {
+  private void createTree(boolean commitsInOnePhase) {
+    ProtocolOptions options =
+        ProtocolOptions.parse(commitsInOnePhase ? List.of() : List.of("one-phase-commit"));
+    cluster =
+        Clusters.createBuilder(VISITOR_COUNT + 1)
+            .configureNodes(
+                config -> config.setShardCount(VISITOR_COUNT + 1).setProtocolOptions(options))
+            .start();
+    client = cluster.getClient();
+    root = Clusters.createOnShard(cluster, 0);
+    visitors = listChildren(root, 0, VISITOR_COUNT);
+    branches = listChildren(root, VISITOR_COUNT, VISITOR_COUNT + BRANCH_COUNT);
     client.call(root, TreeNode::addChildren, VISITOR_COUNT + BRANCH_COUNT);
     branches.forEach(branch -> client.call(branch, TreeNode::addChildren, 1));
     for (int shard = 1; shard <= VISITOR_COUNT; shard++) {
@@ -51,9 +55,14 @@ class SpreadingTest {
     }
   }
 
-  @Test
-  void saturatedShardSpreadsItsBusySubtreesWithoutRefusalsUntilTheLoadEnds() {
-    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saturatedShardSpreadsItsBusySubtreesWithoutRefusalsUntilTheLoadEnds(
+      boolean commitsInOnePhase) {
+    createTree(commitsInOnePhase);
+    cluster
+        .awaitLeader(0)
+        .setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(commitsInOnePhase ? 2 : 1));
     int eventCount = runEvents(8_000);
 
     assertThat(cluster.findHomeShard(root)).isZero();
@@ -68,6 +77,7 @@ class SpreadingTest {
 
   @Test
   void shardWithSpareTimeSpreadsNothing() {
+    createTree(/* commitsInOnePhase= */ true);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.dividedBy(2));
     runEvents(7_000);
 
