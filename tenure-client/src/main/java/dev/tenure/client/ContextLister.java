@@ -7,6 +7,7 @@ import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.listing.ScanPosition;
 import dev.tenure.core.listing.ScanRequest;
 import dev.tenure.core.listing.ScanResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
@@ -25,6 +26,8 @@ public final class ContextLister implements PageReader {
   /** Bounds the duration of a page, however few of the stored contexts it selects. */
   private static final int MAX_SCANS_PER_PAGE = 32;
 
+  private static final Duration COMMAND_RETRY_TIMEOUT = Duration.ofSeconds(15);
+
   /** The next ids, and the cursor after them or null. */
   public record Page(List<String> ids, @Nullable String nextCursor) {}
 
@@ -40,9 +43,16 @@ public final class ContextLister implements PageReader {
     this.filter = filter;
   }
 
+  /** Returns a lister for a command, which outlasts a failover or a short overload. */
   public static ContextLister of(Connection connection, ContextFilter filter) {
+    return of(connection, filter, COMMAND_RETRY_TIMEOUT);
+  }
+
+  static ContextLister of(Connection connection, ContextFilter filter, Duration retryTimeout) {
     return new ContextLister(
-        ReadSubmitter.of(connection), connection.getShardLayout().hashShardCount(), filter);
+        ReadSubmitter.of(connection, retryTimeout),
+        connection.getShardLayout().hashShardCount(),
+        filter);
   }
 
   static void requireValidLimit(int limit) {

@@ -13,11 +13,15 @@ import java.util.concurrent.CompletableFuture;
 public interface ReadSubmitter {
   int MAX_ATTEMPTS = 3;
 
-  static ReadSubmitter of(Connection connection) {
+  /** The attempts of a read back off after refusals, for {@code retryTimeout} in all. */
+  static ReadSubmitter of(Connection connection, Duration retryTimeout) {
     return submission -> {
       connection.requireBlockingAllowed();
       CompletableFuture<Completion> completion = new CompletableFuture<>();
-      connection.submit(submission, completion::complete);
+      connection.submit(
+          submission,
+          new RetryingCall(
+              connection, submission, retryTimeout.dividedBy(MAX_ATTEMPTS), completion::complete));
       return connection.await(completion);
     };
   }

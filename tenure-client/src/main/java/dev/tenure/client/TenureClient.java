@@ -242,7 +242,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   public <T> Stream<Ref<T>> findContexts(Class<T> type, String fieldName, Object value) {
     var unused = Ref.of(type, ""); // Rejects a class that is not a context class.
     return new IndexReader(
-            ReadSubmitter.of(connection),
+            ReadSubmitter.of(connection, retryTimeout),
             connection.getShardLayout(),
             type,
             fieldName,
@@ -342,7 +342,7 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
 
   private ContextLister createLister(Class<?> type, boolean isUnownedOnly) {
     var unused = Ref.of(type, ""); // Rejects a class that is not a context class.
-    return ContextLister.of(connection, ContextFilter.of(type, isUnownedOnly));
+    return ContextLister.of(connection, ContextFilter.of(type, isUnownedOnly), retryTimeout);
   }
 
   private <R> CompletableFuture<Outcome<R>> submitInvocation(

@@ -118,7 +118,7 @@ final class ContextInstance extends ContextState
 
   void markDeleted() {
     checkUse();
-    contextClass.indexes.forEach(index -> trackIndexedField(index.model().field().getIndex()));
+    trackIndexedFields();
     isDeleted = true;
   }
 
@@ -199,6 +199,7 @@ final class ContextInstance extends ContextState
 
   @Override
   public void failConstruction() {
+    trackIndexedFields();
     hasFailedConstruction = true;
   }
 
@@ -276,10 +277,14 @@ final class ContextInstance extends ContextState
         + (key == null ? "(no id yet)" : key.getId());
   }
 
+  private void trackIndexedFields() {
+    contextClass.indexes.forEach(index -> trackIndexedField(index.model().field().getIndex()));
+  }
+
   /** The fields of a new context are tracked from the assignment of its id. */
   private void trackIndexedField(int fieldIndex) {
     StoredIndex index = contextClass.findIndex(fieldIndex);
-    if (index != null && !getUnits().isNew()) {
+    if (index != null && key != null) {
       table.getIndexChanges().trackField(this, index);
     }
   }

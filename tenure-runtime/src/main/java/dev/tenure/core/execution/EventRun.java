@@ -110,6 +110,7 @@ final class EventRun implements RunHandler {
     AbortReason reason = scope.getAbortReason();
     return reason == AbortReason.CACHE_MISS
         || reason == AbortReason.NEEDS_WORKER
+        || transaction.hasDeferredMiss()
         || transaction.trySettleShares(/* hasEffects= */ reason == null && !isRejected)
         || (reason != null && isAbandoned());
   }
@@ -300,7 +301,7 @@ final class EventRun implements RunHandler {
     AbortReason abortReason = scope.getAbortReason();
     if (abortReason == AbortReason.NEEDS_WORKER) {
       return RunResult.Incomplete.NEEDS_WORKER;
-    } else if (abortReason == AbortReason.CACHE_MISS) {
+    } else if (abortReason == AbortReason.CACHE_MISS || transaction.hasDeferredMiss()) {
       new Prefetcher(catalog, transaction).prefetchContexts(table.getInstances(), invocation);
       return RunResult.Incomplete.CACHE_MISS;
     }

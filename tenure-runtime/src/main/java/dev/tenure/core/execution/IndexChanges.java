@@ -4,8 +4,7 @@ import dev.tenure.DuplicateContextException;
 import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,18 +27,16 @@ final class IndexChanges {
     }
   }
 
-  private record FieldKey(ContextKey context, long indexId) {}
+  /** A failed constructor may leave two instances with one key, so this has the instance. */
+  private record FieldKey(ContextInstance instance, long indexId) {}
 
   private final ContextTable table;
   private final Transaction transaction;
 
-  /** The fields that may have changed since the last {@link #updateEntries}. */
-  private final Map<FieldKey, IndexedValue> changedValues = new LinkedHashMap<>();
+  private final Map<FieldKey, IndexedValue> trackedValues = new HashMap<>();
 
-  /**
-   * The fields of new contexts, which a failed constructor may leave without a key of their own.
-   */
-  private final List<IndexedValue> newValues = new ArrayList<>();
+  /** The fields that may have changed since the last {@link #updateEntries}. */
+  private Set<IndexedValue> changedValues = new LinkedHashSet<>();
 
   private final Set<IndexedValue> addedUniqueValues = new LinkedHashSet<>();
 
@@ -48,17 +45,20 @@ final class IndexChanges {
     this.transaction = table.getTransaction();
   }
 
-  /** Call it before the field of {@code index} of an existing context can change. */
+  /** Call it before each change of the field of {@code index}, or of the context's existence. */
   void trackField(ContextInstance instance, StoredIndex index) {
-    FieldKey key = new FieldKey(instance.getKey(), index.model().id());
-    if (!changedValues.containsKey(key)) {
-      changedValues.put(key, new IndexedValue(instance, index, readText(instance, index)));
-    }
+    changedValues.add(
+        trackedValues.computeIfAbsent(
+            new FieldKey(instance, index.model().id()),
+            _ -> new IndexedValue(instance, index, readText(instance, index))));
   }
 
   /** Tracks a field that has no entry yet, or may have none. */
   void trackNewField(ContextInstance instance, StoredIndex index) {
-    newValues.add(new IndexedValue(instance, index, null));
+    changedValues.add(
+        trackedValues.computeIfAbsent(
+            new FieldKey(instance, index.model().id()),
+            _ -> new IndexedValue(instance, index, null)));
   }
 
   /** Writes the run's entries, and throws if a unique value then has two. */
@@ -107,8 +107,8 @@ final class IndexChanges {
   }
 
   private void updateEntries() {
-    changedValues.values().forEach(this::updateEntry);
-    newValues.forEach(this::updateEntry);
+    changedValues.forEach(this::updateEntry);
+    changedValues = new LinkedHashSet<>();
   }
 
   private void updateEntry(IndexedValue value) {

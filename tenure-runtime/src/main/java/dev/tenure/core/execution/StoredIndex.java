@@ -56,14 +56,18 @@ record StoredIndex(IndexModel model, int epoch) {
 
   /**
    * Returns at most {@code limit} entries of {@code text}, which follow that of {@code afterId}.
+   * After a cache miss it guesses that there are none, and the run is repeated.
    */
   List<Entry> listEntries(
       Transaction transaction, String text, @Nullable String afterId, int limit) {
     byte[] prefix = createKey(text, "");
     byte[] from = afterId == null ? prefix : UnitKeys.getSuccessor(createKey(text, afterId));
-    return openValue(transaction, text)
-        .scanUnits(from, UnitKeys.getPrefixEnd(prefix), /* isDescending= */ false, limit)
-        .stream()
+    byte[] to = UnitKeys.getPrefixEnd(prefix);
+    ContextUnits units = openValue(transaction, text);
+    if (transaction.tryDeferMiss(units, from, to, limit)) {
+      return List.of();
+    }
+    return units.scanUnits(from, to, /* isDescending= */ false, limit).stream()
         .map(unit -> {
           ByteReader reader = new ByteReader(unit.value());
           int classId = reader.readInt();

@@ -67,6 +67,7 @@ public final class Transaction implements AutoCloseable {
   private @Nullable List<ContextKey> prefetchHints;
   private @Nullable List<CounterShares> splitCounters;
   private boolean readsAllShares;
+  private boolean hasDeferredMiss;
 
   /** Null once the transaction is closed, when another run may be using it. */
   private @Nullable RunMemory memory;
@@ -225,6 +226,25 @@ public final class Transaction implements AutoCloseable {
    */
   public RunAbortedError abortOnMiss() {
     return scope.abort(AbortReason.CACHE_MISS, "");
+  }
+
+  /**
+   * Returns whether the view misses the first {@code limit} units of a range. The code may then go
+   * on with a guess, so that one batch fetches for many misses, but the run counts as missed.
+   */
+  public boolean tryDeferMiss(ContextUnits units, byte[] from, byte[] to, int limit) {
+    try {
+      getView()
+          .scanUnits(units.getShard(), units.getKey(), from, to, /* isDescending= */ false, limit);
+      return false;
+    } catch (CacheMissException _) {
+      hasDeferredMiss = true;
+      return true;
+    }
+  }
+
+  public boolean hasDeferredMiss() {
+    return hasDeferredMiss;
   }
 
   /** Applies {@code action} to every item even if some miss, so that one batch fetches for all. */

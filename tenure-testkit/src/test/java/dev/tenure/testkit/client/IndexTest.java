@@ -96,6 +96,15 @@ class IndexTest {
         .containsExactly(List.of(), List.of(ann));
 
     assertThat(findIds("email", "temporary-ann")).isEmpty();
+    assertThat(client.call(ann, Reader::addBranchSizeTwice)).isOne();
+    assertThat(findIds("branch", 2)).containsExactly("ann");
+  }
+
+  @Test
+  void eventAlternatesThousandsOfLookUpsAndCreations() {
+    Ref<Reader> ann = client.create(Reader::new, "ann", "a@x");
+
+    assertThat(client.call(ann, Reader::addMissingDependents, 3_000)).isEqualTo(3_000);
   }
 
   @Test

@@ -31,6 +31,7 @@ public class Reader {
     this.email = email;
     this.id = id;
     if (id.equals("invalid")) {
+      var _ = Tenure.findContexts(Reader.class, "email", email).getFirst();
       throw new IllegalArgumentException("invalid id");
     }
   }
@@ -70,6 +71,24 @@ public class Reader {
     return List.of(
         Tenure.findContexts(Reader.class, "email", previous),
         Tenure.findContexts(Reader.class, "email", newEmail));
+  }
+
+  /** Returns how many readers have the final branch, as this event sees them. */
+  public int addBranchSizeTwice() {
+    branch += Tenure.findContexts(Reader.class, "branch", branch).size();
+    branch += Tenure.findContexts(Reader.class, "branch", branch).size();
+    return Tenure.findContexts(Reader.class, "branch", 2).size();
+  }
+
+  /** Tries each of {@code count} addresses twice. */
+  public int addMissingDependents(int count) {
+    for (int index = 0; index < 2 * count; index++) {
+      String address = "m" + index % count;
+      if (Tenure.findContexts(Reader.class, "email", address).isEmpty()) {
+        dependents.add(new Reader(address, address));
+      }
+    }
+    return dependents.size();
   }
 
   public void deleteRecursively() {
