@@ -18,6 +18,8 @@ Loop 0 joins, and is polled, for its process: its messages carry the loop count,
 added loops, and an emptied node that returns with fewer, whose missing loops are drained.
 
 ## One port
+Superseded by [one connection for each pair of processes](packets.md).
+
 The loop that owns a connection must do its I/O, and one port is all that firewalls and descriptors know.
 
 - `SO_REUSEPORT` picks a loop by hash, not by destination.

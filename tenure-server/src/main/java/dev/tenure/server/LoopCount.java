@@ -11,7 +11,7 @@ public final class LoopCount {
   private static final int CORES_PER_RESERVED_CORE = 4;
   private static final long MIN_HEAP_BYTES_PER_LOOP = 512 << 20;
 
-  /** Any two loops of different nodes may need a connection, and more loops share fewer writes. */
+  /** One I/O thread serves all loops, and more loops share fewer log entries and syncs. */
   private static final int MAX_DEFAULT_COUNT = 16;
 
   private LoopCount() {}

@@ -11,6 +11,7 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.server.local.PortReservations;
 import dev.tenure.transport.Credentials;
 import dev.tenure.transport.EventLoop;
+import dev.tenure.transport.LoopMesh;
 import dev.tenure.transport.Role;
 import dev.tenure.transport.TcpNetwork;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -42,6 +44,34 @@ class TlsTest {
   void servesClientWithOnlyItsTokenAndCaCertificate() throws Exception {
     copyToCaller("client.token", "ca.crt");
     assertThat(callNode(Role.CLIENT)).isEqualTo(ANSWER);
+  }
+
+  @Test
+  void secondLoopEchoesALargeRequestOnTheSharedConnection() throws Exception {
+    Address address = PortReservations.reserveAddress(clusterFiles);
+    Credentials credentials = Credentials.load(clusterFiles, Role.NODE);
+    LoopMesh mesh = new LoopMesh(2);
+    byte[] request = new byte[3_000_000];
+    new Random(1).nextBytes(request);
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    try (EventLoop secondLoop = new EventLoop("test-loop", reply::completeExceptionally)) {
+      TcpNetwork first = mesh.createNetwork(loop, address, credentials, new Counters());
+      TcpNetwork second =
+          mesh.createNetwork(secondLoop, address.withLoop(1), credentials, new Counters());
+      second.registerHandler(
+          Channel.CLIENT,
+          (sender, reader) ->
+              second.send(sender, Channel.CLIENT, writer -> writer.writeBytes(reader.readBytes())));
+      first.listen(address);
+      TcpNetwork client =
+          TcpNetwork.createForClient(
+              loop, Credentials.load(clusterFiles, Role.CLIENT), new Counters());
+      client.registerHandler(Channel.CLIENT, (_, reader) -> reply.complete(reader.readBytes()));
+      loop.execute(() ->
+          client.send(address.withLoop(1), Channel.CLIENT, writer -> writer.writeBytes(request)));
+
+      assertThat(reply.get(30, TimeUnit.SECONDS)).isEqualTo(request);
+    }
   }
 
   @Test
