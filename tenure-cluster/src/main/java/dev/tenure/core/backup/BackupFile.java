@@ -100,6 +100,7 @@ public final class BackupFile {
   private static void trackRestorePhase(int shard, byte[] batch, Set<Integer> loadingShards) {
     WriteBatch.decode(
         batch,
+        classId -> classId == SystemContexts.RESTORE.getClassId(),
         (context, key, value) -> {
           if (value == null
               || !context.equals(SystemContexts.RESTORE)

@@ -50,6 +50,7 @@ public final class BackupView implements StateView {
       UnitStore store = stores.get(shard);
       WriteBatch.decode(
           batch,
+          id -> id == classId || ContextKey.isSystemClass(id),
           (context, key, value) -> {
             if (!attempts.interceptWrite(shard, context, key, value)
                 && context.getClassId() == classId) {

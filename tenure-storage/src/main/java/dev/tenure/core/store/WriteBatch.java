@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.replication.Replica;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +31,19 @@ public final class WriteBatch {
   private int contextOffset;
 
   public static void decode(byte[] batch, Visitor visitor) {
+    decode(batch, _ -> true, visitor);
+  }
+
+  /** Skips the writes of contexts whose class id {@code classFilter} rejects, without a copy. */
+  public static void decode(byte[] batch, IntPredicate classFilter, Visitor visitor) {
     WriteReader write = new WriteReader();
     write.openBatch(new ByteReader(batch));
     ContextKey context = null;
     while (write.hasNextWrite()) {
       write.readWrite();
+      if (!classFilter.test(write.classId)) {
+        continue;
+      }
       if (write.isNewContext || context == null) {
         context = write.decodeContext();
       }
