@@ -188,8 +188,8 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   }
 
   /**
-   * Takes the other shards' access of {@code provisional}, and then reports it as stale, without a
-   * look at this shard's units. It can never commit.
+   * Takes the other shards' access of {@code provisional}, waits for this shard's if that is not free,
+   * and then reports the plan as stale. It can never commit.
    */
   public void prepareProvisionalPlan(Plan provisional) {
     waitPolicy.expectStalePlan();
@@ -451,6 +451,10 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       } else if (parts.hasPartIn(Part.State.PENDING)) {
         waitingRule.reviewWaits();
         return;
+      } else if (waitPolicy.isStalePlanExpected()
+          && !parts.hasPartIn(Part.State.STALE)
+          && parts.local.mustWaitFor(parts.getPlannedDemand(parts.local))) {
+        parts.requestPlanned(parts.local);
       } else if (parts.hasPartIn(Part.State.STALE) || waitPolicy.isStalePlanExpected()) {
         state = State.PLANNING;
         if (parts.local.state == Part.State.STALE || waitPolicy.isStalePlanExpected()) {

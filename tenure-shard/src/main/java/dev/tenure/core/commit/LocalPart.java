@@ -74,6 +74,11 @@ final class LocalPart extends Part implements AttemptAccess {
     return true;
   }
 
+  /** Returns whether this part has not been asked, and a holder conflicts with {@code demand}. */
+  boolean mustWaitFor(Demand demand) {
+    return state == State.IDLE && !demand.contexts().isEmpty() && !acquisition.isAccessFree(demand);
+  }
+
   boolean isBlockedByLongHold() {
     return acquisition.isBlockedByLongHold();
   }
