@@ -9,6 +9,7 @@ import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,12 +143,22 @@ public final class UnitCache {
             value == null ? List.of() : List.of(new Unit(key, value))));
   }
 
-  /** Replaces all that is known of {@code context} by its {@code header} at {@code shard}. */
+  /**
+   * Replaces all that is known of {@code context} by its {@code header} at {@code shard}. A copy on
+   * another shard stays if the header agrees with it, as for a plan that preceded {@link
+   * #moveCopy}.
+   */
   public void correctHeader(int shard, ContextKey context, byte @Nullable [] header, Pins pins) {
-    forgetContext(shard, context);
+    int hashShard = context.getHashShard(hashShardCount);
+    int homeShard = findHomeShard(context);
+    if (homeShard < 0
+        || homeShard == shard
+        || !Arrays.equals(
+            header, shard == hashShard ? new Header.Forward(homeShard).encode() : null)) {
+      forgetContext(shard, context);
+    }
     putValue(shard, context, UnitKeys.HEADER, header);
     pins.pinContext(shard, context);
-    int hashShard = context.getHashShard(hashShardCount);
     if (header != null && shard != hashShard) {
       // Without a directory entry, a run that creates this id would assume again that it is free.
       putValue(hashShard, context, UnitKeys.HEADER, new Header.Forward(shard).encode());
