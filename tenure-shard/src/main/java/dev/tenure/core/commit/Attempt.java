@@ -188,8 +188,8 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   }
 
   /**
-   * Takes the other shards' access of {@code provisional}, waits for this shard's if that is not free,
-   * and then reports the plan as stale. It can never commit.
+   * Takes the other shards' access of {@code provisional}, waits for this shard's if that is not
+   * free, and then reports the plan as stale. It can never commit.
    */
   public void prepareProvisionalPlan(Plan provisional) {
     waitPolicy.expectStalePlan();

@@ -29,9 +29,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts the events that one shard's leader coordinates, and holds what they share. */
 public final class EventCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(EventCoordinator.class);
+
   final LeaderTerm leader;
   final Coordinator coordinator;
   final Fetcher fetcher;
@@ -232,12 +236,22 @@ public final class EventCoordinator {
       byte[] payload, boolean isExclusive, Consumer<byte @Nullable []> onEnd) {
     startEvent(
         EventSpec.createSystemEvent(payload, isExclusive, leader.getNowNs()),
-        end ->
-            onEnd.accept(
-                end instanceof EventEnd.Completed completed
-                        && completed.outcome().status() == Reply.Status.COMMITTED
-                    ? completed.outcome().body()
-                    : null));
+        end -> {
+          EventOutcome outcome =
+              end instanceof EventEnd.Completed completed ? completed.outcome() : null;
+          if (outcome != null && outcome.status() == Reply.Status.COMMITTED) {
+            onEnd.accept(outcome.body());
+            return;
+          }
+          if (outcome != null) {
+            Refusal refusal = outcome.findRefusal();
+            LOG.info(
+                "An automatic move from shard {} failed: {}",
+                leader.getShard(),
+                refusal == null ? outcome.status() : refusal.reason());
+          }
+          onEnd.accept(null);
+        });
   }
 
   void reportAttempt(Attempt attempt) {
