@@ -27,3 +27,14 @@ It moves once three quarters come from a shard that has one of its owners, which
 In `AffinityTest`, the busy owner's events then need one shard instead of two. `opening` is unaffected: its events run at the student, so no student moves. No gain in rate was measured.
 
 A context that has moved stays until it is [cold](returning-moved-contexts.md), even if another owner becomes busier. That rules out oscillation.
+
+## A directory in the client: not built
+The ceiling was counted on 500,000 requests of `opening` at full size, for three random placements of its 60 departments. Each student lived beside its first department other than the hot one, and every client knew that for free.
+An event on one shard was charged 121 µs, and another shard 45 more, which are the measured costs of such loads.
+
+| 80 shards | events on one shard | CPU for an event | busiest shard but the hot one, in mean loops |
+| --- | --- | --- | --- |
+| By hash | 1% | 171 µs | 0.9 to 1.1 |
+| Beside a department | 28% | 156 µs | 2.4 to 3.0 |
+
+That saves 9%, and makes three departments' shards a new limit. The gain from 62,000 to 92,000/s had 240 equal departments. It would also need 400,000 moves between the import and the opening, since a student's two requests teach nothing.

@@ -33,3 +33,12 @@ The run now asks its own store, and guards the copy, which corrects it.
 ## Tests
 `GatheringTest`; `ColocationIssueTest` restarts every node before the return. Each simulator seed draws a period from 20 ms to 2.6 s, so returns meet its faults.
 Half of its random moves are of the automatic kind, and it ends by checking that every displaced context is back at its origin.
+
+That test had passed without its fix, because the idle host warmed its cache, which corrected the copy. It now prevents that.
+
+## Later changes
+- **A read without claims counted only its target,** so a shared context that was only read through its owner looked cold. Every context of such a read counts now.
+- **Splits use the same queue.** They ran beside the controller, and could move a gathered context away for good. They now yield to every other move, and skip contexts that have a way back.
+- **A move announces its new homes.** Each loop otherwise sent one stale prepare to the old shard for each cached context, and then fetched it again. After spreading, that old shard is the saturated one.
+  A loop now keeps its copy, and changes only its shard. This is shown by a test that counts fetches, and was not timed.
+- **Moves that fail without a fault** had been seen about once in a thousand. None failed while over 5,000 contexts gathered in simulated flash sales on a saturated loop, so the cause is unknown. A node now logs the reason.
