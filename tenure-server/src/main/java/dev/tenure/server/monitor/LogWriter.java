@@ -6,7 +6,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,9 @@ public final class LogWriter implements Consumer<LogLine> {
 
   /** What a queued line costs besides its text. */
   private static final int LINE_OVERHEAD_CHARACTERS = 128;
+
+  /** Lines that arrive during this pause do not wake the thread, which costs more than a line. */
+  private static final long BATCHING_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Executor executor;
   private final AtomicLong queuedCharacters = new AtomicLong();
@@ -33,7 +38,14 @@ public final class LogWriter implements Consumer<LogLine> {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("tenure-log").daemon().factory()));
+            Thread.ofPlatform().name("tenure-event-log").daemon().factory()) {
+          @Override
+          protected void afterExecute(Runnable task, @Nullable Throwable failure) {
+            if (getQueue().isEmpty()) {
+              LockSupport.parkNanos(BATCHING_PAUSE_NS);
+            }
+          }
+        });
   }
 
   LogWriter(Executor executor) {

@@ -1,5 +1,6 @@
 package dev.tenure.core.environment;
 
+import java.util.regex.Pattern;
 import org.slf4j.event.Level;
 
 /**
@@ -9,15 +10,19 @@ import org.slf4j.event.Level;
  * @param message may span several lines
  */
 public record LogLine(Level level, String loggerName, String event, String message) {
+  private static final Pattern BREAK_OR_CONTROL = Pattern.compile("\\R|\\p{Cc}");
+  private static final Pattern LINE_BREAK = Pattern.compile("\\R\t?");
+  private static final Pattern OTHER_CONTROL = Pattern.compile("[\\p{Cc}&&[^\n\t]]");
+
   /**
    * Returns the event and the message. Each further line is indented and other control characters
    * are replaced, so that a client's text cannot imitate another line of the log.
    */
   public String formatText() {
     return "["
-        + event.replaceAll("\\R|\\p{Cc}", "?")
+        + BREAK_OR_CONTROL.matcher(event).replaceAll("?")
         + "] "
-        + message.replaceAll("\\R\t?", "\n\t").replaceAll("[\\p{Cc}&&[^\n\t]]", "?");
+        + OTHER_CONTROL.matcher(LINE_BREAK.matcher(message).replaceAll("\n\t")).replaceAll("?");
   }
 
   @Override
