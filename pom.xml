@@ -22,12 +22,14 @@
     <module>tenure-transport</module>
     <module>tenure-client</module>
     <module>tenure-load</module>
+    <module>tenure-test-browser</module>
     <module>tenure-server</module>
     <module>tenure-testkit</module>
     <module>tenure-spring-boot-starter</module>
     <module>tenure-spring-boot4-tests</module>
     <module>examples/registration</module>
     <module>examples/registration-cli</module>
+    <module>examples/registration-site</module>
     <module>examples/bank</module>
     <module>examples/game</module>
     <module>examples/btree</module>
@@ -45,6 +47,7 @@
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <netty.version>4.2.21.Final</netty.version>
     <junit.version>6.1.3</junit.version>
+    <selenium.version>4.38.0</selenium.version>
     <boot3.version>3.5.16</boot3.version>
     <boot4.version>4.2.0</boot4.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -128,6 +131,11 @@
       </dependency>
       <dependency>
         <groupId>dev.tenure</groupId>
+        <artifactId>tenure-test-browser</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
         <artifactId>tenure-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -194,7 +202,7 @@
       <dependency>
         <groupId>org.seleniumhq.selenium</groupId>
         <artifactId>selenium-chrome-driver</artifactId>
-        <version>4.38.0</version>
+        <version>${selenium.version}</version>
       </dependency>
       <dependency>
         <groupId>io.swagger.parser.v3</groupId>

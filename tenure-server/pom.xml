@@ -76,8 +76,8 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
+      <groupId>dev.tenure</groupId>
+      <artifactId>tenure-test-browser</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -4,6 +4,7 @@ import static dev.tenure.server.monitor.BackgroundLoad.runUnderLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
+import dev.tenure.browser.HeadlessBrowser;
 import dev.tenure.client.TenureClient;
 import dev.tenure.server.TestApplication;
 import dev.tenure.server.local.LaunchSettings;

@@ -1,4 +1,4 @@
-package dev.tenure.server.monitor;
+package dev.tenure.browser;
 
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -12,10 +12,10 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Headless Chromium. Starting it skips the test if Chromium or its driver is not on the PATH. */
-final class HeadlessBrowser implements AutoCloseable {
-  final ChromeDriver driver;
+public final class HeadlessBrowser implements AutoCloseable {
+  public final ChromeDriver driver;
 
-  HeadlessBrowser() {
+  public HeadlessBrowser() {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findExecutable("chromium"))
@@ -41,10 +41,8 @@ final class HeadlessBrowser implements AutoCloseable {
             options);
   }
 
-  /**
-   * Returns the text of all matches in one script, since the page replaces elements each second.
-   */
-  List<String> readTexts(String selector) {
+  /** Returns the text of all matches in one script, since a live page replaces its elements. */
+  public List<String> readTexts(String selector) {
     Object texts =
         driver.executeScript(
             "return [...document.querySelectorAll(arguments[0])].map(match => match.textContent)",
@@ -52,11 +50,11 @@ final class HeadlessBrowser implements AutoCloseable {
     return ((List<?>) Objects.requireNonNull(texts)).stream().map(String::valueOf).toList();
   }
 
-  void clickElement(String selector) {
+  public void clickElement(String selector) {
     driver.findElement(By.cssSelector(selector)).click();
   }
 
-  void enterText(String selector, String text) {
+  public void enterText(String selector, String text) {
     driver.findElement(By.cssSelector(selector)).clear();
     driver.findElement(By.cssSelector(selector)).sendKeys(text);
   }
@@ -67,12 +65,12 @@ final class HeadlessBrowser implements AutoCloseable {
   }
 
   private static File findExecutable(String name) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+    return Stream.of(Objects.requireNonNull(System.getenv("PATH")).split(File.pathSeparator, -1))
         .map(directory -> new File(directory, name))
         .filter(File::canExecute)
         .findFirst()
         .orElseGet(() -> {
-          String reason = "SKIPPED: the status page's browser test needs " + name + " on the PATH";
+          String reason = "SKIPPED: a browser test needs " + name + " on the PATH";
           System.err.println(reason);
           return abort(reason);
         });

@@ -1,0 +1,2 @@
+/** A real browser for the tests of web pages. */
+package dev.tenure.browser;
