@@ -7,7 +7,7 @@ import dev.tenure.Id;
 @Context
 public class CatalogImport {
   @Id private final String universityId;
-  private final String catalogDigest;
+  private String catalogDigest;
   private boolean isComplete;
 
   public CatalogImport(String universityId, String catalogDigest) {
@@ -28,6 +28,10 @@ public class CatalogImport {
 
   public String getCatalogDigest() {
     return catalogDigest;
+  }
+
+  public void setCatalogDigest(String digest) {
+    catalogDigest = digest;
   }
 
   public boolean isComplete() {

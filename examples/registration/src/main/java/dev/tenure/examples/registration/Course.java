@@ -14,14 +14,21 @@ public class Course {
   public record Definition(String id, String title, int credits, int capacity) {}
 
   @Id private final String id;
-  private final String title;
+  private String title;
+
+  /** Final, so that an enrollment need not read it from the shard. See {@link #setCapacity}. */
   private final int capacity;
+
   private final Map<String, Section> sections = new HashMap<>();
 
   /** The enrollments, and the seats that are held for offers. */
   private int enrolled;
 
   private int heldSeatCount;
+
+  /** Counts as a negative number of held seats. */
+  private int addedCapacity;
+
   private boolean isImporting;
 
   Course(
@@ -35,9 +42,9 @@ public class Course {
     this.capacity = Limits.requireNonNegative("capacity", course.capacity());
     int credits = Limits.requireNonNegative("credits", course.credits());
     for (Section.Definition section : sectionDefinitions) {
-      section.meeting().requireValid();
-      Listing listing = new Listing(section.id(), id, departmentId, credits, section.meeting());
-      sections.put(section.id(), new Section(listing, section.capacity(), isImporting));
+      addSection(
+          new Listing(section.id(), id, departmentId, credits, section.meeting()),
+          section.capacity());
     }
   }
 
@@ -52,6 +59,28 @@ public class Course {
 
   public List<String> getSectionIds() {
     return Ids.sortIds(sections.keySet());
+  }
+
+  public int getCapacity() {
+    return capacity + addedCapacity;
+  }
+
+  public void setTitle(String newTitle) {
+    title = newTitle;
+  }
+
+  void setCapacity(int newCapacity) {
+    int increase = Limits.requireNonNegative("capacity", newCapacity) - getCapacity();
+    addedCapacity += increase;
+    addHeldSeats(-increase);
+    if (!hasFreeSeats(0)) {
+      throw new RegistrationException(Reason.BELOW_ENROLLMENT);
+    }
+  }
+
+  final void addSection(Listing listing, int sectionCapacity) {
+    listing.meeting().requireValid();
+    sections.put(listing.sectionId(), new Section(listing, sectionCapacity, isImporting));
   }
 
   void enroll(Section section, String studentId) {
@@ -78,7 +107,7 @@ public class Course {
 
   /** Returns the sections that have more held seats than offers. */
   List<Section> findSectionsWithSurplus() {
-    return heldSeatCount > 0
+    return heldSeatCount + addedCapacity > 0
         ? sections.values().stream().filter(section -> section.countUnheldOffers() < 0).toList()
         : List.of();
   }

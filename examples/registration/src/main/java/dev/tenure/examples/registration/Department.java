@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * A department, which owns its quota and its courses. It shares its students with their other
@@ -24,7 +25,7 @@ public class Department {
   public record Offering(Course.Definition course, List<Section.Definition> sections) {}
 
   @Id private final String id;
-  private final String name;
+  private String name;
   private final Quota quota;
   private final Map<String, Course> courses = new HashMap<>();
   private final NavigableMap<String, Student> students = new TreeMap<>();
@@ -99,6 +100,32 @@ public class Department {
         courses.put(course.id(), new Course(id, course, offering.sections(), isImporting));
       }
     }
+  }
+
+  public void setName(String newName) {
+    name = newName;
+  }
+
+  /** Sets the quota, which must cover the enrollments and offers, and offers any new seats. */
+  public void setQuotaLimit(int limit) {
+    quota.setLimit(limit);
+    offerToBlockedSections(_ -> true);
+  }
+
+  /** Sets a course's capacity, like {@link #setQuotaLimit}. */
+  public void setCourseCapacity(String courseId, int capacity) {
+    Course course = getCourse(courseId);
+    course.setCapacity(capacity);
+    offerToBlockedSections(course::equals);
+  }
+
+  /** Creates a section of an existing course. */
+  public void addSection(String courseId, int credits, Section.Definition section) {
+    Limits.requireNonNegative("credits", credits);
+    getCourse(courseId)
+        .addSection(
+            new Listing(section.id(), courseId, id, credits, section.meeting()),
+            section.capacity());
   }
 
   /** Opens the sections of imported courses, once they have all their enrollments. Idempotent. */
@@ -261,12 +288,16 @@ public class Department {
   }
 
   private void offerToBlockedSections(Course freedCourse, boolean wasQuotaExhausted) {
+    offerToBlockedSections(course -> wasQuotaExhausted || course.equals(freedCourse));
+  }
+
+  private void offerToBlockedSections(Predicate<Course> mayHaveNewSeat) {
     for (Listing listing : List.copyOf(blockedSections)) {
       if (!quota.hasFreeSeats(1)) {
         return;
       }
       Course course = getCourse(listing.courseId());
-      if ((wasQuotaExhausted || course.equals(freedCourse)) && course.hasFreeSeats(1)) {
+      if (mayHaveNewSeat.test(course) && course.hasFreeSeats(1)) {
         blockedSections.remove(listing);
         holdSeatsForOffers(course, course.getSection(listing.sectionId()));
       }

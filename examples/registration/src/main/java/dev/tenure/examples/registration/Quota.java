@@ -14,6 +14,9 @@ public class Quota {
 
   private int heldSeatCount;
 
+  /** Counts as a negative number of held seats, so that {@code limit} can be final. */
+  private int addedLimit;
+
   private boolean isImporting;
 
   Quota(String id, int limit, boolean isImporting) {
@@ -31,8 +34,17 @@ public class Quota {
     return used - heldSeatCount;
   }
 
-  int getLimit() {
-    return limit;
+  public int getLimit() {
+    return limit + addedLimit;
+  }
+
+  void setLimit(int newLimit) {
+    int increase = Limits.requireNonNegative("quotaLimit", newLimit) - getLimit();
+    addedLimit += increase;
+    addHeldSeats(-increase);
+    if (!hasFreeSeats(0)) {
+      throw new RegistrationException(Reason.BELOW_ENROLLMENT);
+    }
   }
 
   void beginImport() {
@@ -59,7 +71,7 @@ public class Quota {
   }
 
   boolean hasHeldSeats() {
-    return heldSeatCount > 0;
+    return heldSeatCount + addedLimit > 0;
   }
 
   void addHeldSeats(int seatCount) {

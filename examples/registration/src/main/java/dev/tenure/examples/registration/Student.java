@@ -42,6 +42,10 @@ public class Student {
     return id;
   }
 
+  public int getMaxCredits() {
+    return maxCredits;
+  }
+
   public Schedule getSchedule() {
     CatalogImport.requireComplete(version == IMPORTING_VERSION);
     return new Schedule(version, Ids.sortIds(listingsBySectionId.keySet()), getDepartmentIds());

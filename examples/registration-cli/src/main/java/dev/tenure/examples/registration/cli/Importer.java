@@ -68,7 +68,7 @@ public final class Importer {
 
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
-  private static final Ref<CatalogImport> IMPORT = Ref.of(CatalogImport.class, UNIVERSITY.getId());
+  static final Ref<CatalogImport> IMPORT = Ref.of(CatalogImport.class, UNIVERSITY.getId());
 
   private final TenureClient client;
   private final Catalog catalog;
@@ -158,7 +158,7 @@ public final class Importer {
               + storedDigest
               + ", not "
               + digest
-              + "); start a cluster on a new data directory");
+              + "); complete the import of that one first, or start a cluster on a new data directory");
     }
   }
 
@@ -311,7 +311,7 @@ public final class Importer {
   }
 
   /** Accepts a creation that committed, or that an earlier attempt had committed already. */
-  private static void requireExistence(Outcome<?> creation) {
+  static void requireExistence(Outcome<?> creation) {
     if (!(creation instanceof Outcome.Rejected<?> rejected
         && rejected.exception() instanceof DuplicateContextException)) {
       creation.getOrThrow();

@@ -63,7 +63,8 @@ public final class RegistrationCommand {
 
   @Command(
       name = "import",
-      description = "Validate a catalog and load it. Run it again to resume after an interruption.")
+      description =
+          "Validate a catalog and load it, or its difference. Run it again after an interruption.")
   void importCatalog(
       @Option(
               names = "--cluster",
@@ -76,7 +77,10 @@ public final class RegistrationCommand {
     long startNs = System.nanoTime();
     Catalog catalog = CatalogReader.readCatalog(directory);
     try (TenureClient client = TenureClient.connect(descriptor)) {
-      if (new Importer(client, catalog, err).importCatalog()) {
+      CatalogUpdater updater = new CatalogUpdater(client, catalog);
+      if (updater.isCatalogChanged()) {
+        updater.applyDifference().printReport(out);
+      } else if (new Importer(client, catalog, err).importCatalog()) {
         out.printf(
             "Imported %s in %.1f s.%n",
             catalog.describeSize(), (System.nanoTime() - startNs) / 1e9);

@@ -15,8 +15,6 @@ import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
-import dev.tenure.core.request.RequestId;
-import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.examples.registration.CatalogImport;
 import dev.tenure.examples.registration.Course;
 import dev.tenure.examples.registration.Department;
@@ -37,7 +35,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -59,44 +56,6 @@ class ImportExportTest {
   private SimulatedCluster cluster;
   private Catalog catalog;
 
-  /** Runs each request to its end at once, and fails after {@code remainingCount} of them. */
-  private class InterruptibleConnection implements Connection {
-    private int remainingCount;
-    private Consumer<String> onTargetId = _ -> {};
-    private Runnable interruption =
-        () -> {
-          throw new CancellationException();
-        };
-
-    InterruptibleConnection(int remainingCount) {
-      this.remainingCount = remainingCount;
-    }
-
-    @Override
-    public void submit(Submission submission, Consumer<Completion> callback) {
-      if (remainingCount-- == 0) {
-        interruption.run();
-      }
-      onTargetId.accept(submission.routingContext().getId());
-      CompletableFuture<Completion> completion = new CompletableFuture<>();
-      cluster.getClients().getFirst().submit(submission, completion::complete);
-      callback.accept(cluster.await(completion));
-    }
-
-    @Override
-    public ShardLayout getShardLayout() {
-      return cluster.getClients().getFirst().getShardLayout();
-    }
-
-    @Override
-    public void lookUpOutcome(RequestId id, Consumer<Completion> callback) {
-      throw new AssertionError("idempotent requests need no look-up");
-    }
-
-    @Override
-    public void close() {}
-  }
-
   /** Of the replies from {@code targetIds}, delays that at {@code delayedIndex} by two. */
   private final class ReorderingConnection extends InterruptibleConnection {
     private final List<String> targetIds;
@@ -105,7 +64,7 @@ class ImportExportTest {
     private int replyCount;
 
     ReorderingConnection(List<String> targetIds, int delayedIndex) {
-      super(Integer.MAX_VALUE);
+      super(cluster, Integer.MAX_VALUE);
       this.targetIds = targetIds;
       this.delayedIndex = delayedIndex;
     }
@@ -204,7 +163,8 @@ class ImportExportTest {
   @MethodSource("listRequestIndexes")
   void suspendedImportUndoesNoLaterRequest(int completedRequestCount) {
     TenureClient client = cluster.getClient();
-    InterruptibleConnection connection = new InterruptibleConnection(completedRequestCount);
+    InterruptibleConnection connection =
+        new InterruptibleConnection(cluster, completedRequestCount);
     connection.interruption =
         () -> {
           importCatalog(Integer.MAX_VALUE);
@@ -329,7 +289,7 @@ class ImportExportTest {
     dropImportedSection();
     Exporter exporter =
         new Exporter(
-            new EventStateReader(new TenureClient(new InterruptibleConnection(20))),
+            new EventStateReader(new TenureClient(new InterruptibleConnection(cluster, 20))),
             exportDirectory);
     assertThatThrownBy(exporter::exportState).isInstanceOf(CancellationException.class);
     assertThat(ExportChecker.checkExport(catalog, exportDirectory)).isEqualTo(1);
@@ -339,13 +299,14 @@ class ImportExportTest {
   @Test
   void exportDuringAWriteHasOneStateOrFails() throws IOException {
     importCatalog(Integer.MAX_VALUE);
-    InterruptibleConnection countingConnection = new InterruptibleConnection(Integer.MAX_VALUE);
+    InterruptibleConnection countingConnection =
+        new InterruptibleConnection(cluster, Integer.MAX_VALUE);
     exportState(countingConnection);
     int requestCount = Integer.MAX_VALUE - countingConnection.remainingCount;
     int failureCount = 0;
     for (int index = 0; index < requestCount; index++) {
       List<String> earlierFiles = readExportedFiles();
-      InterruptibleConnection connection = new InterruptibleConnection(index);
+      InterruptibleConnection connection = new InterruptibleConnection(cluster, index);
       connection.interruption = this::toggleEnrollment;
       try {
         exportState(connection);
@@ -373,7 +334,7 @@ class ImportExportTest {
     catalog = CatalogReader.readCatalog(catalogDirectory);
     importCatalog(Integer.MAX_VALUE);
     List<String> targetIds = new ArrayList<>();
-    InterruptibleConnection connection = new InterruptibleConnection(Integer.MAX_VALUE);
+    InterruptibleConnection connection = new InterruptibleConnection(cluster, Integer.MAX_VALUE);
     connection.onTargetId = targetIds::add;
     exportState(connection);
     List<String> expectedFiles = readExportedFiles();
@@ -390,7 +351,7 @@ class ImportExportTest {
   @Test
   void exportDetectsCapacitiesThatChangeBack() {
     importCatalog(Integer.MAX_VALUE);
-    InterruptibleConnection connection = new InterruptibleConnection(Integer.MAX_VALUE);
+    InterruptibleConnection connection = new InterruptibleConnection(cluster, Integer.MAX_VALUE);
     List<String> sectionIds = List.of("logic-1", "optics-1");
     connection.onTargetId =
         id -> {
@@ -409,7 +370,7 @@ class ImportExportTest {
   void exportDetectsAStudentWhomNoDepartmentLists() {
     importCatalog(Integer.MAX_VALUE);
     TenureClient client = cluster.getClient();
-    InterruptibleConnection connection = new InterruptibleConnection(Integer.MAX_VALUE);
+    InterruptibleConnection connection = new InterruptibleConnection(cluster, Integer.MAX_VALUE);
     connection.onTargetId =
         id -> {
           Student.Schedule schedule =
@@ -489,7 +450,7 @@ class ImportExportTest {
   }
 
   private boolean importCatalog(int maxRequestCount) {
-    return importCatalog(new InterruptibleConnection(maxRequestCount));
+    return importCatalog(new InterruptibleConnection(cluster, maxRequestCount));
   }
 
   private int dropImportedSection() {
@@ -516,7 +477,7 @@ class ImportExportTest {
   }
 
   private void exportState() throws IOException {
-    exportState(new InterruptibleConnection(Integer.MAX_VALUE));
+    exportState(new InterruptibleConnection(cluster, Integer.MAX_VALUE));
   }
 
   private void exportState(Connection connection) throws IOException {
