@@ -56,6 +56,13 @@ On the small copy, with 50/500/6, for all three nodes in the first second:
 Only with 36 shards is a node's window of prepares to one shard smaller than a shard's window of events, so that a burst can fill it. That cluster costs 5 more CPU seconds, and 40 nodes started in 47 s instead of 40.
 So a node with one loop, whose code keeps all branches anyway, has the small one. The ahead-of-time cache is trained on the large one.
 
+## Races
+`last_seats` on 40 nodes still had 494 and 236 ms in its first two seconds, without a refusal. In the simulator, with nearly free CPU, its first quarter second has 23 ms, so the protocol is not the cause.
+The methods of a hand-down ran about 900 times in the warm-up, and a recorded method reaches C2 only after 2,048 calls. So the busiest loop met its race in C1's code.
+
+The training now records methods from 2,000 calls, and a node compiles them after 512. On 4 nodes of a busy machine, one run each, those methods were then compiled before the step.
+C2's time in its first two seconds fell from 1.8 to 1.2 s, and rose in the warm-up from 48 to 51 s. The latency at full size was not measured by itself.
+
 ## What failed
 - **Letting a backlog grow for 3 s instead of 1 after an automatic move.** In a simulated onset of the marketplace it ended 1,485 refusals in one run, and the congestion lasted a second longer. Another run still refused 949.
   Under a real overload contexts gather all the time, and `SuddenOverloadTest` missed its bound. Removed.
