@@ -5,6 +5,7 @@ import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.KeyGroups;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,6 +54,9 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
 
   /** Most contexts only ever have one holder, whose claims are not indexed until another comes. */
   private boolean isIndexed;
+
+  /** Whether an indexed holder writes the header, which makes it the only holder. */
+  private boolean hasHeaderWriter;
 
   /** The reads of the holders up to this {@link ContextRequest#holdNumber} are indexed. */
   private long indexedHoldNumber;
@@ -121,7 +125,9 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       return Verdict.WAIT;
     }
     // A request that assumed another level would wait, or hold, at the wrong position in the order.
-    if (!table.validator.isHeaderValid(request.claims)) {
+    // The many waiters behind a move are checked again once it has released the header.
+    boolean isQueued = request.state == ContextRequest.State.WAITING;
+    if (!(isQueued && hasHeaderWriter) && !table.validator.isHeaderValid(request.claims)) {
       return Verdict.TURN_BACK;
     }
     request.isStalled = false;
@@ -130,9 +136,11 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
         request.blocker == null ? null : request.findContendedKey(request.blocker);
     if (request.blocker != null) {
       request.awaitedKey = request.blocker.awaitedKey;
-      return Verdict.WAIT;
     }
-    return evaluateHolders(request, nowNs);
+    Verdict verdict = request.blocker == null ? evaluateHolders(request, nowNs) : Verdict.WAIT;
+    return verdict == Verdict.WAIT && !isQueued && table.validator.isOutdatedBySplit(request.claims)
+        ? Verdict.TURN_BACK
+        : verdict;
   }
 
   /** Decides whether the current holders allow {@code request}. */
@@ -162,6 +170,9 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
         request.awaitedKey = claim.copyKey();
       }
       verdict = next.compareTo(verdict) > 0 ? next : verdict;
+      if (verdict == Verdict.WAIT && (isHeaderWrite(request, claim) || hasHeaderWriter)) {
+        break;
+      }
     }
     return verdict;
   }
@@ -224,6 +235,7 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     }
     if (firstHolder == null) {
       isIndexed = false;
+      hasHeaderWriter = false;
       unindexedReadBits = 0;
       updateBits = 0;
     }
@@ -240,6 +252,10 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     if (request.claims.getUpdateBits() != 0) {
       for (ClaimCursor claim = openClaims(request); claim.advanceToUpdate(); ) {
         indexClaim(request, claim);
+        if (isHeaderWrite(request, claim)) {
+          hasHeaderWriter = true;
+          break;
+        }
       }
     }
     if (request.demand.rank() != Demand.SHARED_RANK) {
@@ -301,6 +317,14 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
       releasedUnitCount--;
     }
     held.getUnit(index).addHolder(claim, request);
+  }
+
+  /** Such a claim conflicts with every other request, so a move's many others add no conflict. */
+  private boolean isHeaderWrite(ContextRequest request, ClaimCursor claim) {
+    return claim.getClaimOffset() == request.claims.getStart()
+        && claim.hasEffect()
+        && claim.isKeyOfKind(UnitKeys.HEADER)
+        && !context.isSystem();
   }
 
   private static boolean advanceClaim(ClaimCursor claim, boolean includesReads) {

@@ -14,6 +14,7 @@ import dev.tenure.core.unit.Digests;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
 import dev.tenure.core.unit.Header;
+import dev.tenure.core.unit.SplitCounter;
 import dev.tenure.core.unit.StandingKeys;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
@@ -184,6 +185,29 @@ public final class GuardValidator {
     selectRow(claims.context());
     claim.moveToFirst(claims);
     return isUnitValid(claims);
+  }
+
+  /**
+   * Returns whether a counter of {@code claims} has been split or merged since they were planned.
+   * Claims on a marker conflict with those on a counter, so such claims should neither wait nor
+   * keep their access: the two kinds would take turns for a round trip each.
+   */
+  public boolean isOutdatedBySplit(ContextClaims claims) {
+    selectRow(claims.context());
+    for (claim.moveTo(claims); !claims.context().isSystem() && claim.advance(); ) {
+      if (!claim.isKeyOfKind(UnitKeys.FIELDS)) {
+        continue;
+      }
+      if (claim.getGuardTag() == GuardTag.INTERVAL
+          ? findUnit(claim) && !CounterCodec.isCounter(row.getData(), row.getValueOffset())
+          : claim.getGuardTag() == GuardTag.EXACT
+              && SplitCounter.isMarker(
+                  claim.getData(), claim.getGuardOffset(), claim.getGuardLength())
+              && !isUnitValid(claims)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the counter of {@code context} at the key of {@code counterClaim}. */

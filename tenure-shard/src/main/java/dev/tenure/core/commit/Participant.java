@@ -351,7 +351,10 @@ public final class Participant {
 
     void answerPrepare(List<Correction> corrections) {
       if (acquisition.isTurnedBack() || !corrections.isEmpty()) {
-        if (sequence == 1 && !hasQueued && demand.rank() == Demand.SHARED_RANK) {
+        if (demand.rank() == Demand.SHARED_RANK
+            && ((sequence == 1 && !hasQueued)
+                || demand.contexts().stream()
+                    .anyMatch(leader.getAccessTable().getValidator()::isOutdatedBySplit))) {
           // The outdated bounds of a first plan's escrow would block valid plans for a round trip.
           // One that has queued keeps its turn, or a backlog would pass through each queue twice.
           acquisition.releaseAccess();

@@ -2,6 +2,7 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.unit.ClaimCodec.GuardTag;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.Guard;
@@ -20,7 +21,7 @@ final class SlicedValidation {
   /** A whole window of events may each validate ranges of this cost before the next heartbeat. */
   private static final int MAX_UNSLICED_RANGE_COST = 1024;
 
-  /** A claim needs a look-up, which costs as much as several units of a range. */
+  /** A guard needs a look-up, which costs as much as several units of a range. */
   private static final int CLAIM_COST = 4;
 
   static final int MAX_UNSLICED_CLAIMS = SLICE_COST / CLAIM_COST;
@@ -80,7 +81,7 @@ final class SlicedValidation {
       int start = claims.getStart() + validatedBytes;
       ClaimCursor claim = leader.borrowCursor().moveTo(claims.getData(), start, claims.getEnd());
       while (cost < SLICE_COST && claim.advance()) {
-        cost += (long) CLAIM_COST + claim.getRangeCost();
+        cost += claim.getGuardTag() == GuardTag.ANY ? 1 : (long) CLAIM_COST + claim.getRangeCost();
       }
       int end = claim.getClaimEnd();
       leader.units.validateGuards(

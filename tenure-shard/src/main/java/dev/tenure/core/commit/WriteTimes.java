@@ -112,7 +112,9 @@ final class WriteTimes {
       return false;
     }
     boolean hasWritten = false;
-    for (claim.moveTo(claims, start, end); claim.advanceToUpdate(); ) {
+    // The header's time applies to the other units.
+    int recordedEnd = claim.moveToFirst(claims).hasEffect() ? claim.getClaimEnd() : end;
+    for (claim.moveTo(claims, start, recordedEnd); claim.advanceToUpdate(); ) {
       if (isExclusiveWrite(claim)) {
         putTime(hashUnit(claims.context(), claim), timeUs);
         hasWritten = true;
@@ -139,9 +141,10 @@ final class WriteTimes {
 
   private long findBoundUs(ContextClaims claims) {
     ContextKey context = claims.context();
-    boolean isHeaderWritten = claim.moveToFirst(claims).hasEffect();
-    long boundUs =
-        isHeaderWritten ? getTimeUs(hashUnit(context, ANY_UNIT)) : floorsUs[getBucket(context)];
+    if (claim.moveToFirst(claims).hasEffect()) {
+      return getTimeUs(hashUnit(context, ANY_UNIT));
+    }
+    long boundUs = floorsUs[getBucket(context)];
     for (claim.moveTo(claims); claim.advance(); ) {
       if (claim.isRange()) {
         for (Unit unit :

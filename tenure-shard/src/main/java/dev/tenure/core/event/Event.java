@@ -52,6 +52,9 @@ final class Event implements AttemptListener, RunningEvent {
   /** Present in {@link EventState#DEFERRED}. */
   private @Nullable PrepareDeferral deferral;
 
+  /** The node's count of placement changes when the plan was deferred. */
+  private long plannedChangeCount;
+
   private boolean isOverrunConfirmed;
 
   /** Whether the log may hold a staged plan of this event, which a later leader would commit. */
@@ -288,11 +291,22 @@ final class Event implements AttemptListener, RunningEvent {
     deferral = mayHoldAccess ? null : PrepareDeferral.createIfNeeded(leader, this, plan);
     if (deferral != null) {
       enterState(EventState.DEFERRED);
+      plannedChangeCount = events.nodeState.getPlacementChangeCount();
       deferral.awaitRoom();
     } else {
       enterState(EventState.PREPARING);
       attempts.getCurrent().preparePlan(plan, proposals.canStage() ? this::stageOutcome : null);
       events.anchors.recordPrepare(spec, plan, planner, attempts.getCurrent());
+    }
+  }
+
+  /** An overloaded shard is spared a plan that a move or a split has probably made stale. */
+  void resumeDeferredPlan() {
+    if (plannedChangeCount == events.nodeState.getPlacementChangeCount()) {
+      submitPlan();
+    } else {
+      deferral = null;
+      planEvent();
     }
   }
 

@@ -53,9 +53,9 @@ enum EventState {
       case CREATED -> false;
       // From PREPARING after too many stale plans.
       case ADMITTING -> this == CREATED || this == PREPARING;
-      // From CONFIRMING if a participant has lost an unlogged grant.
-      case PLANNING ->
-          this == CREATED || this == ADMITTING || this == PREPARING || this == CONFIRMING;
+      // From DEFERRED after a move or a split, and from CONFIRMING if a participant has lost an
+      // unlogged grant.
+      case PLANNING -> this != PLANNING && !isFinal();
       case DEFERRED -> this == PLANNING || this == DEFERRED;
       // From PREPARING to validate the reads of a plan that was refused for its size.
       case PREPARING -> this == PLANNING || this == DEFERRED || this == PREPARING;

@@ -6,6 +6,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
+import dev.tenure.core.unit.SplitCounter;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,9 @@ final class PlanCorrections {
       } else if (shard != leader.getShard()) {
         cache.putValue(shard, context, correction.key(), correction.value());
         planner.getPins().pinContext(shard, context);
+        if (isMarker(correction)) {
+          events.nodeState.recordPlacementChange();
+        }
       } else if (!context.isSystem()) {
         events.contention.recordConflict(context, correction.key());
       }
@@ -68,5 +72,10 @@ final class PlanCorrections {
   /** Returns whether the request has an outcome, or may no longer get one from this coordinator. */
   boolean isSuperseded() {
     return isSuperseded;
+  }
+
+  private static boolean isMarker(Correction correction) {
+    byte[] value = correction.value();
+    return value != null && SplitCounter.isMarker(value, 0, value.length);
   }
 }

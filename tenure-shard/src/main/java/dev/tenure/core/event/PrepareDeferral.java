@@ -55,7 +55,7 @@ final class PrepareDeferral implements SendWindow.Waiter {
     } else if (isOverdue) {
       event.refuseEvent(links.createBacklogRefusal(shard));
     } else {
-      event.submitPlan();
+      event.resumeDeferredPlan();
     }
   }
 }

@@ -57,6 +57,9 @@ final class StandingAccess {
   private final ByteWriter keyWriter = new ByteWriter();
   private final RowCursor copyRow;
 
+  /** The claims in the copyable parts of the plan that is being built. */
+  private final List<ContextClaims> originals = new ArrayList<>();
+
   StandingAccess(LeaderTerm leader, Coordinator coordinator, UnitCache cache) {
     this.leader = leader;
     this.coordinator = coordinator;
@@ -72,28 +75,37 @@ final class StandingAccess {
    * copies. Returns whether a part remains that copies could cover.
    */
   boolean substituteCopies(List<ContextClaims> contexts) {
-    int copyableCount = 0;
-    int copyableIndex = -1;
+    originals.clear();
     for (int index = 0; index < contexts.size() && isEligible(contexts); index++) {
       if (isInCopyablePart(contexts, index)) {
-        copyableCount++;
-        copyableIndex = index;
+        originals.add(contexts.get(index));
       }
     }
-    if (copyableCount != 1) {
-      return copyableCount > 0 && substituteParts(contexts);
+    if (originals.isEmpty()) {
+      return false;
     }
-    ContextClaims original = contexts.get(copyableIndex);
-    ContextClaims copies = substitutions.findCopies(original);
+    ContextClaims copies = substitutions.findCopies(originals);
     if (copies != null) {
       readCounter.increment();
-      contexts.set(copyableIndex, copies);
+      removeOriginals(contexts);
+      contexts.add(copies);
       return false;
     } else if (substituteParts(contexts)) {
       return true;
     }
-    substitutions.putCopies(original, contexts.getLast());
+    substitutions.putCopies(originals, contexts.getLast());
     return false;
+  }
+
+  /** The {@link #originals} are in the order of {@code contexts}. */
+  @SuppressWarnings("ReferenceEquality")
+  private void removeOriginals(List<ContextClaims> contexts) {
+    for (int index = contexts.size() - 1; !originals.isEmpty(); index--) {
+      if (contexts.get(index) == originals.getLast()) {
+        contexts.remove(index);
+        originals.removeLast();
+      }
+    }
   }
 
   /**
@@ -221,7 +233,7 @@ final class StandingAccess {
   }
 
   private void recordContextReads(ContextClaims claims) {
-    List<Claim> originals = new ArrayList<>();
+    List<Claim> homeClaims = new ArrayList<>();
     List<Claim> copies = new ArrayList<>();
     for (Claim claim : claims.claims()) {
       byte[] copyKey = StandingKeys.createCopyKey(claims.shard(), claims.context(), claim.key());
@@ -234,11 +246,11 @@ final class StandingAccess {
           leader.getStore().getValue(SystemContexts.STANDING_COPIES, copyKey) == null
               && copy.length <= MAX_VALUE_BYTES
               && countRead(copyKey, copy);
-      if (isFrequent || originals.isEmpty()) {
-        originals.add(new Claim(claim.key(), Guard.ofValue(value), Effect.NONE));
+      if (isFrequent || homeClaims.isEmpty()) {
+        homeClaims.add(new Claim(claim.key(), Guard.ofValue(value), Effect.NONE));
       }
       if (isFrequent) {
-        originals.add(
+        homeClaims.add(
             new Claim(
                 StandingKeys.createHolderKey(claim.key(), leader.getShard()),
                 Guard.ANY,
@@ -248,9 +260,9 @@ final class StandingAccess {
     }
     if (!copies.isEmpty()
         && leader.getStore().getByteCount(SystemContexts.STANDING_COPIES) < MAX_COPY_BYTES) {
-      originals.sort(Claim.KEY_ORDER);
+      homeClaims.sort(Claim.KEY_ORDER);
       ContextClaims remote =
-          new ContextClaims(claims.shard(), claims.context(), claims.level(), originals);
+          new ContextClaims(claims.shard(), claims.context(), claims.level(), homeClaims);
       copies.forEach(claim -> expiry.recordUse(claim.key()));
       new OptionalCommit(leader, coordinator, "standing.grants", () -> {})
           .preparePlan(

@@ -22,10 +22,18 @@ import java.util.Set;
  * its contexts for about two replication rounds, so a batch is small.
  */
 final class MoveQueue {
-  /** Only gatherings are urgent. Any other move starts when none is running. */
-  private static final int MAX_RUNNING_MOVES = 4;
+  private static final int MAX_RUNNING_GATHERINGS = 4;
 
-  private static final int MAX_ROOTS_PER_MOVE = 16;
+  /**
+   * A shard spreads to one in this many shards at a time, and so stops about that part of its
+   * events. With more, the stopped events fill the windows; with fewer, the backlog grows for
+   * longer.
+   */
+  private static final int SHARDS_PER_RUNNING_SPREAD = 20;
+
+  private static final int MIN_RUNNING_SPREADS = 2;
+
+  private static final int MAX_ROOTS_PER_MOVE = 64;
 
   private static final int MAX_SPLIT_DESCENDANTS = 2_048;
 
@@ -113,8 +121,7 @@ final class MoveQueue {
 
   private void startMoves() {
     while (!queuedRoots.isEmpty()
-        && runningCount
-            < (queuedRoots.firstEntry().getKey().isGathering() ? MAX_RUNNING_MOVES : 1)) {
+        && runningCount < getMaxRunningCount(queuedRoots.firstEntry().getKey().kind())) {
       Map.Entry<Goal, Deque<ContextKey>> next = queuedRoots.pollFirstEntry();
       List<ContextKey> roots = new ArrayList<>();
       long byteCount = 0;
@@ -129,6 +136,17 @@ final class MoveQueue {
       }
       startMove(next.getKey(), roots);
     }
+  }
+
+  /** A move that is not urgent starts when none is running. */
+  private int getMaxRunningCount(Kind kind) {
+    return switch (kind) {
+      case GATHERED -> MAX_RUNNING_GATHERINGS;
+      case SPREAD ->
+          Math.max(
+              MIN_RUNNING_SPREADS, leader.getLinks().getShardCount() / SHARDS_PER_RUNNING_SPREAD);
+      case ATTRACTED, RETURNED, SPLIT -> 1;
+    };
   }
 
   private void startMove(Goal goal, List<ContextKey> roots) {

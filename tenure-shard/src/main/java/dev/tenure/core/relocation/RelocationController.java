@@ -67,13 +67,17 @@ public final class RelocationController {
   public void recordPlan(List<ContextClaims> contexts) {
     returns.recordUse(contexts);
     gathering.recordUse(contexts);
-    spreading.recordOwnEvent();
+    if (leader.isEnabled(Feature.SPREADING)) {
+      spreading.recordPlan(contexts);
+    }
     affinity.recordUse(contexts, leader.getShard());
   }
 
   /** Reports a read of {@code target} that has claimed nothing. */
   public void recordLocalRead(ContextKey target) {
-    spreading.recordOwnEvent();
+    if (leader.isEnabled(Feature.SPREADING)) {
+      spreading.recordRead(target);
+    }
     affinity.recordLocalRead(target);
   }
 

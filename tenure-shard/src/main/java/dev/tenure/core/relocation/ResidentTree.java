@@ -34,6 +34,11 @@ public record ResidentTree(UnitStore store) {
         store.getValue(SystemContexts.DISPLACEMENTS, context.encode()));
   }
 
+  boolean isGathered(ContextKey context) {
+    Displacement displacement = findDisplacement(context);
+    return displacement != null && displacement.cause().isGathering();
+  }
+
   public boolean isResident(ContextKey context) {
     return !context.isSystem() && Header.isResident(store.getValue(context, UnitKeys.HEADER));
   }

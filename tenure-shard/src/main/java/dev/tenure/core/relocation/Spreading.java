@@ -2,158 +2,160 @@ package dev.tenure.core.relocation;
 
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.execution.Displacement;
-import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.share.CounterSplitter;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the busy subtrees of a saturated shard to their hash shards. What most prepares have in
- * common stays, since moving it would only move the load. The shard still takes part in those
- * events, but with few contexts, which stay in the processor's cache.
+ * Relieves a shard that is saturated by <em>visits</em>: prepares, and reads of contexts that live
+ * here only because their owner does. It samples them, moves the busy subtrees to their default
+ * shards, and has the common counters split. Whatever else most visits have in common is only read,
+ * so the other shards then use standing copies.
  */
 final class Spreading {
-  private static final long PERIOD_NS = 2_000_000_000;
+  private static final long PERIOD_NS = 50_000_000;
 
-  /** A loop that is saturated for less time may only be compiling its code. */
-  private static final int MIN_SATURATED_PERIODS = 2;
+  /** The clock is read once for this many visits. */
+  private static final int VISITS_PER_CHECK = 256;
 
-  private static final int SAMPLE_PREPARES = 8_192;
+  /** The least load of an interval. The shard's own events show how busy the other shards are. */
+  private record Load(
+      long durationNs, double cpuShare, int visitsPerSecond, int visitsPerOwnEvent) {}
 
-  /** The clock is read once for this many prepares. */
-  private static final int PREPARES_PER_CHECK = 1_024;
-
-  /** A loop that is busy at a lower rate has other work. */
-  private static final int MIN_PREPARES_PER_SECOND = 10_000;
-
-  /** Spreading adds a participant to most events, so it pays only at saturation. */
-  private static final double MIN_CPU_SHARE = 0.95;
+  /** With fewer visits, all shards are as busy, or this one coordinates contended events. */
+  private static final Load BUSY_PERIOD = new Load(PERIOD_NS, 0.5, 8_000, 4);
 
   /**
-   * With fewer prepares for each of its own events, the other shards are as busy as this one, or it
-   * coordinates contended events, which spreading would slow.
+   * Moves slow the whole cluster for seconds, so they start soon only if visits are most of the
+   * loop's work. A loop that waits for a core is saturated at about 0.7. journal/load-spreading.md
+   * has the measurements.
    */
-  private static final int MIN_PREPARES_PER_OWN_EVENT = 4;
+  private static final List<Load> TRIGGERS =
+      List.of(
+          new Load(300_000_000, 0.6, 15_000, 32),
+          new Load(300_000_000, 0.9, 8_000, 32),
+          new Load(4_000_000_000L, 0.95, 8_000, 4));
 
-  /** A context in more of the sample than this is common. */
-  private static final int MAX_BUSY_COUNT = SAMPLE_PREPARES / 4;
+  /** The work of the shard since an instant. */
+  private final class Interval {
+    private final long startNs = scheduler.getNowNs();
+    private final long startCpuNs = scheduler.getCpuTimeNs();
+    private final long startVisitCount = visitCount;
+    private final long startOwnEventCount = ownEventCount;
 
-  /** The move of a context in less of the sample costs more than it saves. */
-  private static final int MIN_BUSY_COUNT = SAMPLE_PREPARES / 1_024;
+    long getDurationNs() {
+      return scheduler.getNowNs() - startNs;
+    }
 
-  /** A subtree returns once its rate of use has fallen by this factor. */
-  private static final int RETURN_RATE_DIVISOR = 8;
-
-  private static final int MAX_ROOT_BYTES = 256 << 10;
+    boolean hasLoad(Load load) {
+      double durationNs = (double) getDurationNs();
+      long addedVisitCount = visitCount - startVisitCount;
+      return durationNs >= (double) load.durationNs()
+          && (double) (scheduler.getCpuTimeNs() - startCpuNs) >= load.cpuShare() * durationNs
+          && (double) addedVisitCount * 1e9 >= load.visitsPerSecond() * durationNs
+          && addedVisitCount >= load.visitsPerOwnEvent() * (ownEventCount - startOwnEventCount);
+    }
+  }
 
   private final LeaderTerm leader;
   private final Scheduler scheduler;
   private final MoveQueue moves;
   private final CounterSplitter splitter;
+
   private final ResidentTree tree;
-  private @Nullable Map<ContextKey, Integer> sample;
-  private long prepareCount;
-  private int saturatedPeriodCount;
+
+  private long visitCount;
   private long ownEventCount;
-  private long periodStartNs;
-  private long periodStartCpuNs;
+  private Interval period;
+
+  /** The busy periods so far, if the last was one. */
+  private @Nullable Interval busySpan;
+
+  /** Present with {@link #busySpan}. */
+  private @Nullable VisitSample sample;
+
+  private boolean isSplitting;
 
   Spreading(LeaderTerm leader, MoveQueue moves, CounterSplitter splitter) {
-    this.splitter = splitter;
     this.leader = leader;
     this.scheduler = leader.getEnvironment().scheduler();
     this.moves = moves;
+    this.splitter = splitter;
     this.tree = new ResidentTree(leader.getStore());
-    startPeriod();
-  }
-
-  void recordOwnEvent() {
-    ownEventCount++;
+    this.period = new Interval();
   }
 
   void recordPrepare(List<ContextClaims> contexts) {
-    prepareCount++;
-    if (sample != null) {
-      for (ContextClaims claims : contexts) {
-        sample.merge(claims.context(), 1, Integer::sum);
-      }
+    if (sample != null && !sample.isComplete()) {
+      sample.addVisit(contexts);
       splitter.samplePrepare(contexts);
-      if (prepareCount == SAMPLE_PREPARES) {
-        splitter.splitCounters();
-        spreadSubtrees(sample);
-        sample = null;
-        startPeriod();
-      }
-    } else if (prepareCount % PREPARES_PER_CHECK == 0 && getElapsedNs() >= PERIOD_NS) {
-      saturatedPeriodCount = isSaturated() && moves.isIdle() ? saturatedPeriodCount + 1 : 0;
-      if (saturatedPeriodCount == MIN_SATURATED_PERIODS) {
-        saturatedPeriodCount = 0;
-        sample = new LinkedHashMap<>();
-      }
-      startPeriod();
+    }
+    countVisit();
+  }
+
+  /** Reports a valid plan that this shard coordinates. */
+  void recordPlan(List<ContextClaims> contexts) {
+    // A plan is in ownership order, so its system contexts come first.
+    int size = contexts.size();
+    if (size > 0
+        && !contexts.getLast().hasEffect()
+        && contexts.getLast().shard() == leader.getShard()
+        && (size == 1 || contexts.get(size - 2).context().isSystem())) {
+      recordRead(contexts.getLast().context());
+    } else {
+      ownEventCount++;
     }
   }
 
-  private void startPeriod() {
-    prepareCount = 0;
-    ownEventCount = 0;
-    periodStartNs = scheduler.getNowNs();
-    periodStartCpuNs = scheduler.getCpuTimeNs();
+  /** Reports an event that has only read {@code target}. */
+  void recordRead(ContextKey target) {
+    if (target.isSystem()
+        || leader.getLinks().getShardLayout().getDefaultShard(target) == leader.getShard()
+        || (sample != null && tree.isGathered(target))) {
+      ownEventCount++;
+      return;
+    }
+    if (sample != null && !sample.isComplete()) {
+      sample.addRead(target);
+    }
+    countVisit();
   }
 
-  private double getElapsedNs() {
-    return (double) Math.max(1, scheduler.getNowNs() - periodStartNs);
+  private void countVisit() {
+    if (++visitCount % VISITS_PER_CHECK != 0 || period.getDurationNs() < PERIOD_NS) {
+      return;
+    }
+    if (!period.hasLoad(BUSY_PERIOD) || isSplitting || !moves.isIdle()) {
+      discardSample();
+    } else if (busySpan == null || sample == null) {
+      busySpan = period;
+      sample = new VisitSample(leader);
+    } else if (sample.isComplete() && TRIGGERS.stream().anyMatch(busySpan::hasLoad)) {
+      relieveShard(sample);
+      discardSample();
+    } else if (busySpan.getDurationNs() >= TRIGGERS.getLast().durationNs()) {
+      // The load may have changed since the sample.
+      discardSample();
+    }
+    period = new Interval();
   }
 
-  private boolean isSaturated() {
-    double durationNs = getElapsedNs();
-    return (double) prepareCount * 1e9 / durationNs >= MIN_PREPARES_PER_SECOND
-        && (double) (scheduler.getCpuTimeNs() - periodStartCpuNs) >= MIN_CPU_SHARE * durationNs
-        && prepareCount >= MIN_PREPARES_PER_OWN_EVENT * ownEventCount;
+  /** Events that wait behind a move would keep the counter, and so delay its split. */
+  private void relieveShard(VisitSample visits) {
+    isSplitting = true;
+    splitter.splitCounters(() -> {
+      isSplitting = false;
+      visits.spreadSubtrees(moves);
+    });
   }
 
-  private void spreadSubtrees(Map<ContextKey, Integer> counts) {
-    double durationNs = getElapsedNs();
-    counts.keySet().stream()
-        .filter(context -> isRootOfBusySubtree(context, counts))
-        .sorted((left, right) -> getCount(right, counts) - getCount(left, counts))
-        .forEach(root -> spreadSubtree(root, getCount(root, counts) * 1e9 / durationNs));
-  }
-
-  private void spreadSubtree(ContextKey root, double usesPerSecond) {
-    // Rounding lets subtrees of similar rates share a move.
-    int minUsesPerSecond =
-        Integer.highestOneBit(Math.max(1, (int) (usesPerSecond / RETURN_RATE_DIVISOR)));
-    Displacement.Cause cause =
-        new Displacement.Cause(Displacement.Cause.NOT_GATHERED, minUsesPerSecond);
-    moves.addMoves(
-        MoveQueue.Kind.SPREAD, new Relocation(getDefaultShard(root), cause), List.of(root));
-  }
-
-  private boolean isRootOfBusySubtree(ContextKey context, Map<ContextKey, Integer> counts) {
-    ContextKey parent = isBusy(context, counts) ? tree.findParent(context) : null;
-    return parent != null
-        && !isBusy(parent, counts)
-        && getDefaultShard(context) != leader.getShard()
-        && tree.findDisplacement(context) == null
-        && leader.getStore().getByteCount(context) <= MAX_ROOT_BYTES;
-  }
-
-  private static boolean isBusy(ContextKey context, Map<ContextKey, Integer> counts) {
-    int count = getCount(context, counts);
-    return count >= MIN_BUSY_COUNT && count <= MAX_BUSY_COUNT;
-  }
-
-  private static int getCount(ContextKey context, Map<ContextKey, Integer> counts) {
-    return counts.getOrDefault(context, 0);
-  }
-
-  private int getDefaultShard(ContextKey context) {
-    return leader.getLinks().getShardLayout().getDefaultShard(context);
+  private void discardSample() {
+    if (sample != null) {
+      splitter.discardSample();
+    }
+    sample = null;
+    busySpan = null;
   }
 }

@@ -11,9 +11,12 @@ import dev.tenure.core.unit.ShareKey;
 import dev.tenure.core.unit.SplitCounter;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * Splits the counters that many prepares of a saturated shard add to. The bounds of a split are
@@ -69,15 +72,40 @@ public final class CounterSplitter {
     }
   }
 
-  /** Splits the counters that are common in the sample, and discards it. */
-  public void splitCounters() {
+  /** Splits the counters that are common in the sample, and then runs {@code onEnd}. */
+  public void splitCounters(Runnable onEnd) {
     splitTimesNs.values().removeIf(timeNs -> leader.getNowNs() - timeNs >= MIN_SPLIT_INTERVAL_NS);
     // Without copies of the marker, every event would still need this shard.
-    if (leader.isEnabled(Feature.SHARES)
-        && leader.isEnabled(Feature.STANDING_ACCESS)
-        && !leader.getLinks().isAnyShardSilent()) {
-      sample.forEach(this::splitIfWorthwhile);
+    boolean isUseful =
+        leader.isEnabled(Feature.SHARES)
+            && leader.isEnabled(Feature.STANDING_ACCESS)
+            && !leader.getLinks().isAnyShardSilent();
+    List<ShareKey> fields =
+        sample.keySet().stream()
+            .filter(field ->
+                isUseful && isWorthSplitting(field, Objects.requireNonNull(sample.get(field))))
+            .toList();
+    Set<ShareKey> pendingFields = new HashSet<>(fields);
+    for (ShareKey field : fields) {
+      Usage usage = Objects.requireNonNull(sample.get(field));
+      splitTimesNs.put(field, leader.getNowNs());
+      long generation = leader.getEnvironment().random().nextLong();
+      starter.startSplit(
+          new ShareKey(field.context(), field.fieldId(), generation),
+          usage.min,
+          usage.max,
+          () -> {
+            if (pendingFields.remove(field) && pendingFields.isEmpty()) {
+              onEnd.run();
+            }
+          });
     }
+    if (fields.isEmpty()) {
+      onEnd.run();
+    }
+  }
+
+  public void discardSample() {
     sample = new LinkedHashMap<>();
     prepareCount = 0;
   }
@@ -103,19 +131,14 @@ public final class CounterSplitter {
     }
   }
 
-  private void splitIfWorthwhile(ShareKey field, Usage usage) {
+  private boolean isWorthSplitting(ShareKey field, Usage usage) {
     if (usage.escrowCount * MAX_PREPARES_PER_USE < prepareCount
         || usage.escrowCount / MIN_USES_PER_EXACT_CLAIM < usage.exactCount
         || splitTimesNs.containsKey(field)) {
-      return;
+      return false;
     }
     byte[] stored = leader.getStore().getValue(field.context(), field.createFieldKey());
-    if (CounterCodec.isCounter(stored, 0) && hasRoom(CounterCodec.decode(stored), usage)) {
-      splitTimesNs.put(field, leader.getNowNs());
-      long generation = leader.getEnvironment().random().nextLong();
-      starter.startSplit(
-          new ShareKey(field.context(), field.fieldId(), generation), usage.min, usage.max);
-    }
+    return CounterCodec.isCounter(stored, 0) && hasRoom(CounterCodec.decode(stored), usage);
   }
 
   private boolean hasRoom(long value, Usage usage) {

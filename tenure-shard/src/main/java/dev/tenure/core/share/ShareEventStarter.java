@@ -22,8 +22,8 @@ public final class ShareEventStarter {
     this.coordinator = coordinator;
   }
 
-  void startSplit(ShareKey key, long min, long max) {
-    startEvent(ShareEvents.encodeSplit(key, min, max), true, "shares.splits", () -> {});
+  void startSplit(ShareKey key, long min, long max, Runnable onEnd) {
+    startEvent(ShareEvents.encodeSplit(key, min, max), true, "shares.splits", onEnd);
   }
 
   void startBalance(ShareKey key, int peerShard, Runnable onEnd) {

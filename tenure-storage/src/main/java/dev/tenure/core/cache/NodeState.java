@@ -20,6 +20,8 @@ public final class NodeState {
   /** See {@link #wasClassLocal}. It only orders searches, so races are benign. */
   private long localClassBits;
 
+  private long placementChangeCount;
+
   public NodeState(int shardCount, boolean isPlacedByOwnership, long cacheCapacityBytes) {
     this(shardCount, isPlacedByOwnership, cacheCapacityBytes, StoreLayout.DEFAULT);
   }
@@ -43,11 +45,24 @@ public final class NodeState {
 
   /** Makes later runs look for a context that has moved at its new {@code home}. */
   public void recordMove(ContextHome home) {
+    recordPlacementChange();
     if (getLedStore(home.shard()) == null) {
       cache.moveCopy(home.context(), home.shard());
     } else {
       cache.forgetContext(home.shard(), home.context());
     }
+  }
+
+  /** Notes that a context has moved or a counter has been split. Event loop only. */
+  public void recordPlacementChange() {
+    placementChangeCount++;
+  }
+
+  /**
+   * Returns a number whose rise shows that an earlier plan may name other shards than a new one.
+   */
+  public long getPlacementChangeCount() {
+    return placementChangeCount;
   }
 
   public UnitCache getCache() {

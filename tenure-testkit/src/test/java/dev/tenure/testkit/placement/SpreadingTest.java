@@ -10,10 +10,12 @@ import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.scenario.SplitCounters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +78,38 @@ class SpreadingTest {
   }
 
   @Test
+  void overloadedShardLeavesThePathOfItsCommonCounterUntilTheLoadEnds() {
+    createTree(/* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(4));
+    long onsetCount =
+        sendEvents(2_000, this::submitIncrement).stream()
+            .filter(Outcome.Committed.class::isInstance)
+            .count();
+    long messageCount = countMessagesOfRootShard();
+    int laterCount = runEvents(500);
+
+    // A quarter of the branches hash to this shard, and their events send it two messages each.
+    assertThat(countMessagesOfRootShard() - messageCount).isLessThan(laterCount * 6L / 10);
+    assertThat(cluster.getCounters()).containsEntry("shares.splits", 1L);
+    assertThat(cluster.getCounters().getOrDefault("admission.hand_downs", 0L)).isZero();
+    assertThat(SplitCounters.checkMerges(cluster, ProtocolOptions.DEFAULT)).isOne();
+    assertThat((long) client.call(root, TreeNode::getCount)).isEqualTo(onsetCount + laterCount);
+  }
+
+  @Test
+  void shardThatIsSaturatedByReadsSpreadsTheirTargets() {
+    createTree(/* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(2));
+    List<Ref<TreeNode>> targets =
+        branches.stream().filter(branch -> client.getHashShard(branch) != 0).toList();
+
+    sendEvents(
+        2_000, index -> client.submit(targets.get(index % targets.size()), TreeNode::getCount));
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  @Test
   void shardWithSpareTimeSpreadsNothing() {
     createTree(/* commitsInOnePhase= */ true);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.dividedBy(2));
@@ -84,20 +118,33 @@ class SpreadingTest {
     branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
   }
 
+  private long countMessagesOfRootShard() {
+    return cluster.awaitLeader(0).getShardHost().getMessageCount(0);
+  }
+
   /** Returns the number of events, and fails if any is refused. */
   private int runEvents(int durationMs) {
-    List<CompletableFuture<Outcome<Void>>> outcomes = new ArrayList<>();
+    List<Outcome<Void>> outcomes = sendEvents(durationMs, this::submitIncrement);
+    outcomes.forEach(Outcome::getOrThrow);
+    return outcomes.size();
+  }
+
+  private CompletableFuture<Outcome<Void>> submitIncrement(int index) {
+    return client.submit(
+        root,
+        TreeNode::incrementWith,
+        asContext(visitors.get(index % VISITOR_COUNT)),
+        asContext(branches.get(index % BRANCH_COUNT)));
+  }
+
+  private <R> List<Outcome<R>> sendEvents(
+      int durationMs, IntFunction<CompletableFuture<Outcome<R>>> event) {
+    List<CompletableFuture<Outcome<R>>> outcomes = new ArrayList<>();
     for (int index = 0; index < durationMs * EVENTS_PER_MS; index++) {
-      outcomes.add(
-          client.submit(
-              root,
-              TreeNode::incrementWith,
-              asContext(visitors.get(index % VISITOR_COUNT)),
-              asContext(branches.get(index % BRANCH_COUNT))));
+      outcomes.add(event.apply(index));
       cluster.runFor(Duration.ofMillis(1).dividedBy(EVENTS_PER_MS));
     }
-    outcomes.forEach(outcome -> cluster.await(outcome).getOrThrow());
-    return outcomes.size();
+    return outcomes.stream().map(cluster::await).toList();
   }
 
   private void assertSubtreeIsOn(Ref<TreeNode> branch, int shard) {

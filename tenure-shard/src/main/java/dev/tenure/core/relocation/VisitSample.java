@@ -1,0 +1,145 @@
+package dev.tenure.core.relocation;
+
+import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.execution.Displacement;
+import dev.tenure.core.execution.Relocation;
+import dev.tenure.core.unit.ContextClaims;
+import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contexts of some visits to a saturated shard, from which {@link Spreading} selects its moves.
+ * A context is <em>common</em> if so many visits need it that moving it would only move the load.
+ * Each child of one is the root of a subtree that can move.
+ */
+final class VisitSample {
+  private static final int VISIT_COUNT = 2_048;
+  private static final int MIN_COMMON_COUNT = VISIT_COUNT / 4;
+
+  /** A subtree returns once its rate of use has fallen by at least this factor. */
+  private static final int RETURN_RATE_DIVISOR = 8;
+
+  /** The move of a larger context would stop the shard for too long. */
+  private static final int MAX_CONTEXT_BYTES = 1 << 20;
+
+  /** The sampled contexts beneath one root, which is the first. */
+  private static final class Subtree {
+    final List<ContextKey> contexts = new ArrayList<>();
+    int visitCount;
+  }
+
+  private final LeaderTerm leader;
+  private final ResidentTree tree;
+  private final long startNs;
+  private final Map<ContextKey, Integer> counts = new LinkedHashMap<>();
+  private int visitCount;
+  private long durationNs;
+
+  VisitSample(LeaderTerm leader) {
+    this.leader = leader;
+    this.tree = new ResidentTree(leader.getStore());
+    this.startNs = leader.getNowNs();
+  }
+
+  boolean isComplete() {
+    return visitCount == VISIT_COUNT;
+  }
+
+  void addVisit(List<ContextClaims> contexts) {
+    contexts.forEach(claims -> counts.merge(claims.context(), 1, Integer::sum));
+    countVisit();
+  }
+
+  /** The ancestors count too, so that the subtrees are those that a prepare would show. */
+  void addRead(ContextKey target) {
+    for (ContextKey context = target; context != null; context = tree.findParent(context)) {
+      counts.merge(context, 1, Integer::sum);
+    }
+    countVisit();
+  }
+
+  /** Queues the moves to each shard together, starting with that of the busiest subtree. */
+  void spreadSubtrees(MoveQueue moves) {
+    Map<Integer, List<Subtree>> subtreesByShard = new LinkedHashMap<>();
+    for (Subtree subtree : listSubtrees()) {
+      int shard = leader.getLinks().getShardLayout().getDefaultShard(subtree.contexts.getFirst());
+      if (shard != leader.getShard() && isWorthMoving(subtree)) {
+        subtreesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(subtree);
+      }
+    }
+    subtreesByShard.forEach((shard, subtrees) -> {
+      double minUsesPerSecond = subtrees.getLast().visitCount * 1e9 / (double) durationNs;
+      Displacement.Cause cause =
+          new Displacement.Cause(
+              Displacement.Cause.NOT_GATHERED,
+              Math.max(1, (int) (minUsesPerSecond / RETURN_RATE_DIVISOR)));
+      // A move takes a limited size of members along, so each busy one is named.
+      moves.addMoves(
+          MoveQueue.Kind.SPREAD,
+          new Relocation(shard, cause),
+          subtrees.stream().flatMap(subtree -> subtree.contexts.stream()).toList());
+    });
+  }
+
+  private void countVisit() {
+    if (++visitCount == VISIT_COUNT) {
+      durationNs = Math.max(1, leader.getNowNs() - startNs);
+    }
+  }
+
+  /** Returns the busiest first. */
+  private List<Subtree> listSubtrees() {
+    Map<ContextKey, Subtree> subtrees = new LinkedHashMap<>();
+    counts.forEach((context, count) -> {
+      ContextKey root = findRoot(context);
+      if (root != null) {
+        Subtree subtree = subtrees.computeIfAbsent(root, _ -> new Subtree());
+        if (subtree.contexts.isEmpty()) {
+          subtree.contexts.add(root);
+        }
+        if (!context.equals(root)) {
+          subtree.contexts.add(context);
+        }
+        subtree.visitCount = Math.max(subtree.visitCount, count);
+      }
+    });
+    return subtrees.values().stream()
+        .sorted(Comparator.comparingInt(subtree -> -subtree.visitCount))
+        .toList();
+  }
+
+  /**
+   * Returns the topmost sampled context above {@code context} that is not common and has a parent,
+   * or null if {@code context} is not such a one.
+   */
+  private @Nullable ContextKey findRoot(ContextKey context) {
+    ContextKey root = null;
+    for (ContextKey next = context; isMovable(next); ) {
+      ContextKey parent = tree.findParent(next);
+      if (parent == null) {
+        break;
+      }
+      root = next;
+      next = parent;
+    }
+    return root;
+  }
+
+  private boolean isMovable(ContextKey context) {
+    int count = counts.getOrDefault(context, 0);
+    return count > 0 && count < MIN_COMMON_COUNT;
+  }
+
+  /** Spreading never undoes a gathering. */
+  private boolean isWorthMoving(Subtree subtree) {
+    return subtree.contexts.stream()
+        .allMatch(context ->
+            !tree.isGathered(context)
+                && leader.getStore().getByteCount(context) <= MAX_CONTEXT_BYTES);
+  }
+}
