@@ -51,10 +51,21 @@ The first rule had one share of 10%, for an interval of up to 5 ms on each conne
 | 3 nodes of 9 loops at saturation, against a share of 30% | 126,000/s | 115,000/s, with more steal | 191 to 172 µs |
 
 **Wrong guess:** that one share suits both networks. So there are two (0e179de5).
-- The interval on a connection costs milliseconds. It starts at 25%, which is about 6,500 writes a second on those machines. It never exceeds two round trips, which TCP's handshake measures, so it has no effect on loopback.
+- The interval on a connection costs milliseconds. Only writes to distant peers count for it, and it starts at 20%, which is 4,000 to 6,500 writes a second on those machines. 25% was tried, and barely acted at 140,000/s on faster machines; 20% itself lies between the measured values. It never exceeds two round trips, which TCP's handshake measures, so it has no effect on loopback.
 - The poll interval costs 0.3 ms at most, and is all the batching that near peers get. It starts at 10%, and at up to 30% for many loops while they do not wait for cores (44effbc8).
 
 A loop that only hands its output to the I/O thread ticks at 0.5 ms at most. 0.2 ms and 1 ms gave the same p50 within 0.3 ms at 40,000/s, and 1.5 ms added 1 ms at 60,000/s and saved nothing.
+
+It also sleeps for twice its excess wait for a core, where a loop that writes keeps six times. On the machines that wait is mostly the latency of a wake-up. Three nodes of 9 loops saturated at the same rate with 0, 6 and 12. Several loops on starved cores were not measured.
+
+| sweep of the gain on 40 machines: p50, p99 | 20,000/s | 80,000/s | 140,000/s, with 3,000 to 4,900 refused a second |
+| --- | --- | --- | --- |
+| 6 | 18.9, 75 | 29, 259 | 42, 436 |
+| **2** | 13.9, 43 | 27, 228 | 39, 283 |
+| 0 | 14.9, 52 | 28, 359 | 39, 418 |
+| 0, and no pause after a sync | 14.9, 66 | 29, 400 | 40, 295 |
+
+**The I/O thread costs latency at a low rate.** Three nodes of 10 loops at 2,000/s had a p50 of 2.6 ms at 87fd6c1e, against 1.9 for 8 loops before. Such a request makes 13 writes, so even that rate reaches the budget.
 
 ## Forty nodes on one machine
 With 500 requests a second on a node, little can share a write: a request has 10.3 messages, 6.0 writes and 0.7 syncs. One sweep at 20,000/s, six seconds a row, without steal. Rows from the third on include its two changes.
@@ -73,6 +84,9 @@ With 500 requests a second on a node, little can share a write: a request has 10
 | No term for the wait for a core | 6.5 | 9.1 to 10.0 | 656 | 8.47 |
 
 Differences below about 35 µs are noise. Only the background messages' own deadline was built, at 60 to 80 ms (89479453); it saves 2.5% of the segments. Every other row moves along one curve, on which **550 µs and a worst second of 10 ms exclude each other**.
+
+On 16 cores and a quiet host, the default tick of 1.5 ms had a p50 of 9.4 and a p99 by second of 16 to 18, at 660 µs. A tick of 2 ms had 11 and 16 to 20, at 570 to 600 µs, and 2.5 ms had 13.4 and 19 to 23.
+On a busier host, no term for the wait for a core gave 45 to 114. Nothing was changed, and the target of 15 ms is missed.
 
 ## What stands in the way
 - **On 40 nodes, the fixed costs of a small iteration.** Socket calls take 16% of the CPU, the transport's and Netty's code 13%, the log thread 11% and sleeps 7%. Submitting the log's writes from the loop [would save about 1.3 cores and 2 ms of p99](log-io.md), but can block it.

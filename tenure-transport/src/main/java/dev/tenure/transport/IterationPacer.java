@@ -40,6 +40,10 @@ public final class IterationPacer {
   private static final long NORMAL_CORE_WAIT_NS = 80_000;
 
   private static final int DURATION_PER_EXCESS_WAIT = 6;
+
+  /** An iteration without writes of its own saves less by waiting. See journal/packets.md. */
+  private static final int HANDOFF_DURATION_PER_EXCESS_WAIT = 2;
+
   private static final long MAX_DURATION_NS = 6_000_000;
   private static final int MEAN_SAMPLE_COUNT = 32;
 
@@ -119,7 +123,8 @@ public final class IterationPacer {
         Math.max(
             writeCount * NS_PER_WRITE,
             Math.min(handoffCount * NS_PER_WRITE, MAX_HANDOFF_DURATION_NS));
-    long coreWaitNs = DURATION_PER_EXCESS_WAIT * (meanCoreWaitNs - NORMAL_CORE_WAIT_NS);
+    int gain = writeCount > 0 ? DURATION_PER_EXCESS_WAIT : HANDOFF_DURATION_PER_EXCESS_WAIT;
+    long coreWaitNs = gain * (meanCoreWaitNs - NORMAL_CORE_WAIT_NS);
     long floorNs = Math.max(minDurationNs, pollIntervalNs);
     return Math.min(Math.max(Math.max(outputNs, coreWaitNs), floorNs), MAX_DURATION_NS);
   }

@@ -8,9 +8,9 @@ import java.util.List;
  * See journal/packets.md.
  *
  * <p>Writes to <em>near</em> peers, whose round trip is short, set the <em>poll interval</em>: a
- * short minimum duration of the I/O loop's iterations. All writes set the <em>write interval</em>:
- * a minimum time between two writes to one connection. That can cost milliseconds, so its budget is
- * larger, and a connection never waits for more than two of its round trips.
+ * short minimum duration of the I/O loop's iterations. Writes to distant peers set the <em>write
+ * interval</em>: a minimum time between two writes to one connection. That can cost milliseconds,
+ * so its budget is larger, and a connection never waits for more than two of its round trips.
  */
 final class WritePacer {
   /** How long output of {@link WritePriority#LOW} waits for other output. */
@@ -23,7 +23,7 @@ final class WritePacer {
   private static final long MAX_NEAR_ROUND_TRIP_NS = 500_000;
 
   // The budgets, as shares of one core.
-  private static final double TOTAL_SHARE = 0.25;
+  private static final double DISTANT_SHARE = 0.2;
   private static final double NEAR_SHARE = 0.1;
 
   /** What each loop after the first adds to {@link #NEAR_SHARE}, unless cores are scarce. */
@@ -72,10 +72,8 @@ final class WritePacer {
 
     void recordWrite(long startNs, long endNs, int byteCount) {
       lastWriteNs = startNs;
-      totalBudget.recordWrite(endNs - startNs, byteCount);
-      if (roundTripNs <= MAX_NEAR_ROUND_TRIP_NS) {
-        nearBudget.recordWrite(endNs - startNs, byteCount);
-      }
+      WriteBudget budget = roundTripNs <= MAX_NEAR_ROUND_TRIP_NS ? nearBudget : distantBudget;
+      budget.recordWrite(endNs - startNs, byteCount);
     }
 
     private long computeDueNs(WritePriority priority) {
@@ -102,7 +100,7 @@ final class WritePacer {
   private final Host host;
   private final double extraShare;
   private final List<Slot> slots = new ArrayList<>();
-  private final WriteBudget totalBudget = new WriteBudget(MAX_INTERVAL_NS);
+  private final WriteBudget distantBudget = new WriteBudget(MAX_INTERVAL_NS);
   private final WriteBudget nearBudget =
       new WriteBudget(MAX_INTERVAL_NS / INTERVAL_PER_POLL_INTERVAL);
   private long windowStartNs;
@@ -122,7 +120,7 @@ final class WritePacer {
 
   /** Thread-safe. */
   long getIntervalNs() {
-    return totalBudget.getIntervalNs();
+    return distantBudget.getIntervalNs();
   }
 
   /** Returns how long the I/O loop's iterations should last, so that they share wake-ups too. */
@@ -162,7 +160,7 @@ final class WritePacer {
 
   private void finishWindow(long nowNs) {
     long elapsedNs = nowNs - windowStartNs;
-    totalBudget.finishWindow(elapsedNs, TOTAL_SHARE);
+    distantBudget.finishWindow(elapsedNs, DISTANT_SHARE);
     nearBudget.finishWindow(elapsedNs, NEAR_SHARE + extraShare * (1 - host.getCoreScarcity()));
     windowStartNs = nowNs;
   }

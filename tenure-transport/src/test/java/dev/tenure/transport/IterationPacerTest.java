@@ -50,6 +50,14 @@ class IterationPacerTest {
   }
 
   @Test
+  void waitsForACoreCountLessWithoutOwnWrites() {
+    recordOversleeps(630_000);
+    pacer.countHandoff();
+    assertThat(pacer.getMinimumDurationNs()).isBetween(990_000L, 1_000_000L);
+    assertThat(getDurationNs(1)).isBetween(2_970_000L, 3_000_000L);
+  }
+
+  @Test
   void scarcityFollowsTheWaitsForACore() {
     recordOversleeps(120_000);
     assertThat(pacer.getCoreScarcity()).isZero();

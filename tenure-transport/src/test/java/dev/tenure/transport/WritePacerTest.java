@@ -49,7 +49,7 @@ class WritePacerTest implements WritePacer.Host {
 
   @Test
   void delaysNothingWithinTheBudget() {
-    writeCostNs = 10_000;
+    writeCostNs = 8_000;
     assertThat(measureWriteRate(createConnections(2), WritePriority.NORMAL)).isEqualTo(20_000);
     assertThat(pacer.getPollIntervalNs()).isZero();
   }
@@ -57,8 +57,8 @@ class WritePacerTest implements WritePacer.Host {
   @Test
   void rateOfWritesFollowsTheirCost() {
     List<CountingConnection> connections = createConnections(10);
-    double budgetNs = 0.25 * SECOND_NS;
-    for (long costNs : new long[] {50_000, 12_000, 80_000}) {
+    double budgetNs = 0.2 * SECOND_NS;
+    for (long costNs : new long[] {40_000, 10_000, 60_000}) {
       writeCostNs = costNs;
       assertThat(measureWriteRate(connections, WritePriority.NORMAL) * costNs / budgetNs)
           .isBetween(0.9, 1.1);
