@@ -20,3 +20,8 @@ The leader's notice is a hint, and may precede the commit. Safety is that of an 
 - **The leader names the session.** With an id from the client, a late copy of the first edit could open the session at the next leader, which would hide the writes in between.
 - **Anything unusual ends the session,** and the client reads everything again: a new leader, a timeout, a deployment, an edit of the tokens, or the limit on contexts. At most 128 of those reads run at once.
 - **Contexts, not units.** A write to another field costs a needless read, whose equal result is dropped. Units would need ranges, and claims, which a local read does not make.
+
+## Measured
+At 87fd6c1e, 40 nodes on one machine, `opening` at 20,000/s, one unchecked run without steal. Without watches: p99 10.3 ms, worst second 11.7, 712 µs a request.
+With 10,000 watches of a third of the sections, the first values took 1.03 s, and the watches then ran 9,400 reads/s for 7,600 updates/s. No value was stale at the end.
+p99 by second was 18, 46, 12, 10, 11, 10 and 11 ms, at 771 µs: within twice the usual value once the watches had started. Streams over HTTP were not measured at that size.
