@@ -173,8 +173,12 @@ final class Handovers {
         // A successor that lags is refused, so repeated attempts alternate between them.
         int attemptCount = evacuationAttemptCounts.merge(shard, 1, Integer::sum);
         List<PeerStatus> successors = findEligibleSuccessors(status);
+        List<PeerStatus> healthy =
+            successors.stream().filter(peer -> !health.isDegraded(peer.address())).toList();
         if (attemptCount > 1 && !successors.isEmpty()) {
           successors = List.of(successors.get(attemptCount % successors.size()));
+        } else if (!healthy.isEmpty()) {
+          successors = healthy;
         }
         handoverCount += transferShard(shard, successors, handoverCount) ? 1 : 0;
       }
@@ -229,6 +233,7 @@ final class Handovers {
         LoopLoad peerLoad = loads.findPeerLoad(peer.address());
         if (peerLoad != null
             && isSettled(peer)
+            && !health.isDegraded(peer.address())
             && assignment.replicas().contains(peer.address())
             && peerLoad.sumWeights() < successorWeight
             && LoadRules.shouldShed(load, isDisplaced, own, peerLoad)) {

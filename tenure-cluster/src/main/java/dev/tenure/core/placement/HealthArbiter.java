@@ -70,7 +70,7 @@ final class HealthArbiter {
       return;
     }
     List<Address> previouslyAvoided = listAvoidedNodes(nowNs);
-    table.recordDiagnoses(diagnoses, nodeCount, nowNs);
+    table.recordDiagnoses(diagnoses, map, nowNs);
     if (!listAvoidedNodes(nowNs).equals(previouslyAvoided)
         || nowNs - lastAnnouncementNs >= HealthService.REPORT_INTERVAL_NS) {
       announceVerdicts(map, nowNs);

@@ -101,6 +101,12 @@ final class HealthService {
     return table.isAvoided(node, getNowNs());
   }
 
+  /** Returns whether {@code node} is degraded, whether or not it is avoided. */
+  boolean isDegraded(Address node) {
+    Verdict verdict = table.findVerdict(node);
+    return verdict != null && verdict.isDegraded(getNowNs());
+  }
+
   /** Returns whether {@code peer} is neither avoided, stopping nor known to be out of reach. */
   boolean isEligibleLeader(Address peer) {
     return !isAvoided(peer)
@@ -116,7 +122,7 @@ final class HealthService {
   }
 
   void suspectNode(Address node) {
-    links.monitorLink(node);
+    links.monitorSuspectedLink(node);
   }
 
   void relayClientComplaint(Address node) {

@@ -30,11 +30,20 @@ final class LinkMonitor {
   /** How long a link without a fault is monitored after the last request for that. */
   private static final long INTEREST_TTL_NS = SECONDS.toNanos(3);
 
+  /**
+   * An overloaded cluster makes every node suspect most others, and pings to all of them would keep
+   * it overloaded. A silent link does not count, so it cannot hide another.
+   */
+  private static final int MAX_SUSPECTED_LINKS = 8;
+
   private static final class Link {
     final Queue<Long> gapEndTimesNs = new ArrayDeque<>();
     long lastInterestNs;
     long gapNs;
     boolean isPingPending;
+
+    /** Whether only a suspicion has started the monitoring. */
+    boolean isSuspected;
 
     /** From the last pong; negative before the first. */
     long peerPausedNs = -1;
@@ -60,6 +69,24 @@ final class LinkMonitor {
     if (!node.equals(maps.getSelf().address())) {
       links.computeIfAbsent(node, _ -> new Link()).lastInterestNs =
           environment.scheduler().getNowNs();
+    }
+  }
+
+  /**
+   * Like {@link #monitorLink}, unless many links are monitored for suspicions and show no fault.
+   */
+  void monitorSuspectedLink(Address node) {
+    if (links.containsKey(node)) {
+      monitorLink(node);
+    } else if (links.values().stream()
+            .filter(link -> link.isSuspected && link.gapNs < SILENCE_TIMEOUT_NS)
+            .count()
+        < MAX_SUSPECTED_LINKS) {
+      monitorLink(node);
+      Link link = links.get(node);
+      if (link != null) {
+        link.isSuspected = true;
+      }
     }
   }
 

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.Assignment;
+import dev.tenure.core.map.ClusterMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -44,9 +46,10 @@ final class VerdictTable {
   }
 
   /**
-   * Records {@code diagnoses}, and avoids the worst of them, up to a fifth of {@code nodeCount}.
+   * Records {@code diagnoses}, and avoids the worst of them, up to a fifth of the nodes of {@code
+   * map}.
    */
-  void recordDiagnoses(List<Diagnosis> diagnoses, int nodeCount, long nowNs) {
+  void recordDiagnoses(List<Diagnosis> diagnoses, ClusterMap map, long nowNs) {
     verdicts.values().removeIf(verdict -> nowNs - verdict.timeNs() > VERDICT_TTL_NS);
     for (Diagnosis diagnosis : diagnoses) {
       Verdict old = verdicts.get(diagnosis.node());
@@ -63,8 +66,15 @@ final class VerdictTable {
             .filter(verdict -> verdict.timeNs() == nowNs && !verdict.hasSlot())
             .sorted(Comparator.comparingInt(verdict -> -verdict.diagnosis().delayUs()))
             .toList();
+    int slotCount = Math.max(1, map.getActiveProcesses().size() / NODES_PER_SLOT);
     for (Verdict candidate : candidates) {
-      if (tryFreeSlot(candidate.diagnosis(), Math.max(1, nodeCount / NODES_PER_SLOT), nowNs)) {
+      List<Verdict> holders =
+          verdicts.values().stream().filter(verdict -> verdict.isAvoided(nowNs)).toList();
+      List<Verdict> rivals =
+          holders.stream().filter(holder -> wouldPileUp(candidate, holder, map)).toList();
+      if (rivals.isEmpty()
+          ? tryFreeSlot(candidate.diagnosis(), holders, slotCount, nowNs)
+          : tryFreeSlot(candidate.diagnosis(), rivals, 1, nowNs)) {
         long backoffNs = Math.clamp(2 * candidate.backoffNs(), MIN_BACKOFF_NS, MAX_BACKOFF_NS);
         verdicts.put(
             candidate.getNode(), new Verdict(candidate.diagnosis(), nowNs, backoffNs, true));
@@ -72,9 +82,30 @@ final class VerdictTable {
     }
   }
 
-  private boolean tryFreeSlot(Diagnosis candidate, int slotCount, long nowNs) {
-    List<Verdict> holders =
-        verdicts.values().stream().filter(verdict -> verdict.isAvoided(nowNs)).toList();
+  /**
+   * Returns whether avoiding both nodes would leave most shards of {@code candidate} a single
+   * replica, which then leads a whole cell. That is worse than a lack of CPU, but not than a faulty
+   * link.
+   */
+  private static boolean wouldPileUp(Verdict candidate, Verdict holder, ClusterMap map) {
+    if (candidate.diagnosis().delayUs() >= Diagnosis.PACKET_LOSS_DELAY_US) {
+      return false;
+    }
+    List<Assignment> hosted =
+        map.assignments().stream()
+            .filter(assignment -> assignment.findReplicaIn(candidate.getNode()) != null)
+            .toList();
+    long crowdedCount =
+        hosted.stream()
+            .filter(assignment ->
+                assignment.replicas().size() <= 3
+                    && assignment.findReplicaIn(holder.getNode()) != null)
+            .count();
+    return 2 * crowdedCount > hosted.size();
+  }
+
+  private boolean tryFreeSlot(
+      Diagnosis candidate, List<Verdict> holders, int slotCount, long nowNs) {
     if (holders.size() < slotCount) {
       return true;
     }

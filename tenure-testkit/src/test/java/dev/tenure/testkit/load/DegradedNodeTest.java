@@ -219,6 +219,22 @@ class DegradedNodeTest {
   }
 
   @Test
+  void twoSlowNodesDoNotLeaveTheirWholeCellToTheThird() {
+    startLoad(12);
+    List<SimulatedNode> cell =
+        cluster.getNodes().stream()
+            .filter(
+                node -> hotNode.getNode().getMap().getAssignment(3).isHostedBy(node.getAddress()))
+            .toList();
+    cell.subList(0, 2).forEach(node -> throttle(node, 10, 90));
+    load.runPhase(RATE, 8_000);
+
+    assertThat(listDegradedNodes()).isEqualTo(cell.subList(0, 2));
+    assertThat(cell).map(DegradedNodeTest::countLedShards).containsExactlyInAnyOrder(0L, 2L, 4L);
+    assertThat(countLedShards(cell.getLast())).isEqualTo(4);
+  }
+
+  @Test
   void cutLinkDisplacesASlowNode() {
     startLoad(6);
     List<SimulatedNode> others =
