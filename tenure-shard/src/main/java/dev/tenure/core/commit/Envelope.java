@@ -37,11 +37,14 @@ import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.commit.ShardMessage.Stale;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
 import dev.tenure.core.commit.ShardMessage.Waiting;
+import dev.tenure.core.commit.ShardMessage.WarmingPlan;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.ShareKey;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The wire format of the commit channel: the two shards, a type tag and the message's fields. */
 public record Envelope(int fromShard, int toShard, ShardMessage message) implements Message {
@@ -67,6 +70,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
     CENSUS_REPORT,
     FETCH_PAGE,
     FETCHED_PAGE,
+    WARMING_PLAN,
     AWAITED,
     FOLLOW_UP_HAND_BACK,
     SNAPSHOT_STEP,
@@ -149,8 +153,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
           new FetchPage(
               reader.readVarLong(), reader.readList(ByteReader::readInt), reader.readVarInt());
       case FETCHED_PAGE ->
-          new FetchedPage(
-              reader.readVarLong(), reader.readList(Slice::readFrom), reader.readVarInt());
+          new FetchedPage(reader.readVarLong(), reader.readBytes(), reader.readVarInt());
+      case WARMING_PLAN -> readWarmingPlan(reader);
       case HAND_DOWN ->
           new HandDown(
               ContextKey.readFrom(reader),
@@ -263,8 +267,16 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
           writer
               .writeEnum(Type.FETCHED_PAGE)
               .writeVarLong(page.fetchId())
-              .writeList(page.summaries(), Slice::writeTo)
+              .writeBytes(page.summaries())
               .writeVarInt(page.nextStart());
+      case WarmingPlan plan ->
+          writer
+              .writeEnum(Type.WARMING_PLAN)
+              .writeVarLong(plan.term())
+              .writeList(
+                  plan.offers().entrySet(),
+                  (offer, element) ->
+                      offer.getValue().writeTo(element.writeVarInt(offer.getKey())));
       case HandDown handDown -> {
         handDown.contended().writeTo(writer.writeEnum(Type.HAND_DOWN));
         writer
@@ -338,5 +350,14 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
 
   private static ByteWriter writeHead(ByteWriter writer, Type type, AttemptId attempt) {
     return attempt.writeTo(writer.writeEnum(type));
+  }
+
+  private static WarmingPlan readWarmingPlan(ByteReader reader) {
+    long term = reader.readVarLong();
+    SortedMap<Integer, Census> offers = new TreeMap<>();
+    for (int count = reader.readCount(); count > 0; count--) {
+      offers.put(reader.readVarInt(), Census.readFrom(reader));
+    }
+    return new WarmingPlan(term, offers);
   }
 }

@@ -11,6 +11,7 @@ import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.ShareKey;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A message between the leaders of two shards. {@link Envelope} addresses and encodes it. */
@@ -139,14 +140,25 @@ public sealed interface ShardMessage {
   /** A message that warms an idle node's cache. It does not count as load. */
   sealed interface Warming extends ShardMessage {}
 
-  /** Tells the addressed shard's node what lives on the sending shard. */
+  /** Tells the shard that collects censuses what lives on the sending shard. */
   record CensusReport(Census census) implements Warming {}
+
+  /**
+   * Tells the addressed shard's node what to cache.
+   *
+   * @param term the sender's; a later one has lost the censuses of the earlier
+   * @param offers by shard, the part of its census that is selected
+   */
+  record WarmingPlan(long term, SortedMap<Integer, Census> offers) implements Warming {}
 
   /** Asks for the summaries of the contexts of {@code classIds}, from index {@code start} on. */
   record FetchPage(long fetchId, List<Integer> classIds, int start) implements Warming {}
 
-  /** Answers {@link FetchPage}. {@code nextStart} is 0 after the last page. */
-  record FetchedPage(long fetchId, List<Slice> summaries, int nextStart) implements Warming {}
+  /**
+   * Answers {@link FetchPage} with an encoded list of slices. {@code nextStart} is 0 after the last
+   * page.
+   */
+  record FetchedPage(long fetchId, byte[] summaries, int nextStart) implements Warming {}
 
   /**
    * Asks the shard of a contended unit to coordinate a request that the sender admitted.

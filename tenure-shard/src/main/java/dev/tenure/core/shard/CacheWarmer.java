@@ -1,22 +1,27 @@
 package dev.tenure.core.shard;
 
 import dev.tenure.core.cache.Census;
+import dev.tenure.core.cache.Slice;
 import dev.tenure.core.cache.UnitCache;
+import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.Envelope;
+import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ShardMessage.FetchPage;
 import dev.tenure.core.commit.ShardMessage.FetchedPage;
-import dev.tenure.core.environment.Address;
+import dev.tenure.core.commit.ShardMessage.WarmingPlan;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,17 +29,14 @@ import org.jspecify.annotations.Nullable;
  * events need no fetch. Event loop only.
  *
  * <p>One timer runs the node's {@link CensusPublisher}s and then fetches one page at a time from
- * each shard with a new census. That includes its own shards, which it may hand over under load.
- * Any request, message or write suspends both. With nothing left to do there is no timer. A lost
- * message only leaves contexts uncached.
+ * each shard that the {@link CensusRegistry}'s plan offers anew. That includes its own shards,
+ * which it may hand over under load. Any request, message or write suspends both. With nothing left
+ * to do there is no timer. A lost message only leaves contexts uncached.
  */
 final class CacheWarmer {
   private static final long IDLE_INTERVAL_NS = 250_000_000;
   private static final long STEP_INTERVAL_NS = 1_000_000;
   private static final long PAGE_TIMEOUT_NS = 3_000_000_000L;
-
-  /** Shards become idle at about the same time, and a class seems small until all have reported. */
-  private static final long CENSUS_DELAY_NS = 2 * IDLE_INTERVAL_NS;
 
   /** The next page of {@code shard}, or the one that is awaited. */
   private record Page(int shard, FetchPage request) {}
@@ -47,17 +49,22 @@ final class CacheWarmer {
   private final long maxInventoryBytes;
 
   private final Counters.Counter contextCounter;
-  private final Map<Integer, Census> censuses = new HashMap<>();
 
-  /** By shard, the classes that have not been requested since its latest census. */
-  private final NavigableMap<Integer, Set<Integer>> unfetchedClasses = new TreeMap<>();
+  /** The offers of the latest plan, by shard. */
+  private SortedMap<Integer, Census> offers = new TreeMap<>();
 
-  private @Nullable List<Integer> selectedClasses;
+  /** By shard, the offered classes that have not been requested since its latest census. */
+  private final NavigableMap<Integer, SortedSet<Integer>> unfetchedClasses = new TreeMap<>();
+
+  /** The shards whose last page was not answered. */
+  private final Set<Integer> silentShards = new HashSet<>();
+
+  private long registryTerm;
   private @Nullable Page page;
   private boolean isPageAwaited;
   private Scheduler.@Nullable Cancellable timer;
   private long lastActivityCount;
-  private long lastCensusNs;
+
   private long lastFetchId;
 
   CacheWarmer(ShardHost host) {
@@ -66,7 +73,7 @@ final class CacheWarmer {
     this.cache = host.nodeState.getCache();
     this.maxInventoryBytes =
         host.options.computeCacheBytes(host.environment.process().getLoopCount()) / 2;
-    this.lastCensusNs = scheduler.getNowNs() - CENSUS_DELAY_NS;
+
     this.contextCounter = host.environment.counters().getCounter("cache.warmed_contexts");
   }
 
@@ -77,35 +84,55 @@ final class CacheWarmer {
     }
   }
 
-  void handleCensus(Address sender, int shard, Census census) {
-    Census previous = censuses.get(shard);
-    if (previous != null && !census.isNewerThan(previous)) {
-      return;
+  void handlePlan(WarmingPlan plan) {
+    if (plan.term() != registryTerm) {
+      registryTerm = plan.term();
+      repeatReports();
     }
-    if (previous == null || previous.term() != census.term()) {
-      reportCensusesTo(sender);
-    }
-    censuses.put(shard, census);
-    Set<Integer> classIds = new HashSet<>();
-    census.classCounts().forEach(count -> classIds.add(count.classId()));
-    unfetchedClasses.put(shard, classIds);
-    selectedClasses = null;
-    lastCensusNs = scheduler.getNowNs();
+    unfetchedClasses.keySet().retainAll(plan.offers().keySet());
+    plan.offers()
+        .forEach((shard, offer) -> {
+          Census previous = offers.get(shard);
+          SortedSet<Integer> classIds = listClasses(offer);
+          if (previous != null && !offer.isNewerThan(previous)) {
+            SortedSet<Integer> fetchedIds = listClasses(previous);
+            fetchedIds.removeAll(unfetchedClasses.getOrDefault(shard, new TreeSet<>()));
+            classIds.removeAll(fetchedIds);
+          } else if (previous != null && previous.term() != offer.term()) {
+            host.router.suspectLeader(shard);
+          }
+          unfetchedClasses.put(shard, classIds);
+        });
+    offers = plan.offers();
     requestCheck();
   }
 
-  /** Has the censuses of this node's shards reported to {@code node}, which has started to lead. */
-  void reportCensusesTo(Address node) {
-    host.getLeaders().forEach(leader -> leader.censusPublisher.forgetNode(node));
-    requestCheck();
+  /** Repeats what the former leader of {@code shard} may have lost. */
+  void onLeaderChanged(int shard) {
+    if (shard == CensusRegistry.SHARD) {
+      repeatReports();
+    }
+    boolean isPageLost = page != null && page.shard() == shard;
+    if (isPageLost) {
+      page = null;
+      isPageAwaited = false;
+      Objects.requireNonNull(timer).cancel();
+      scheduleStep(STEP_INTERVAL_NS);
+    }
+    Census offer = offers.get(shard);
+    if ((silentShards.remove(shard) || isPageLost) && offer != null) {
+      unfetchedClasses.put(shard, listClasses(offer));
+      requestCheck();
+    }
   }
 
   void handlePage(int shard, FetchedPage answer) {
     if (page == null || page.shard() != shard || page.request().fetchId() != answer.fetchId()) {
       return;
     }
-    cache.putSummaries(shard, answer.summaries());
-    contextCounter.add(answer.summaries().size());
+    List<Slice> summaries = new ByteReader(answer.summaries()).readList(Slice::readFrom);
+    cache.putSummaries(shard, summaries);
+    contextCounter.add(summaries.size());
     page =
         answer.nextStart() == 0
             ? null
@@ -123,6 +150,9 @@ final class CacheWarmer {
   private void runStep() {
     timer = null;
     if (isPageAwaited) {
+      int shard = Objects.requireNonNull(page).shard();
+      silentShards.add(shard);
+      host.router.suspectLeader(shard);
       isPageAwaited = false;
       page = null;
     }
@@ -141,8 +171,7 @@ final class CacheWarmer {
     } else if (leaders.stream()
         .anyMatch(leader -> leader.censusPublisher.runStep(maxInventoryBytes / leaders.size()))) {
       scheduleStep(STEP_INTERVAL_NS);
-    } else if (scheduler.getNowNs() - lastCensusNs < CENSUS_DELAY_NS) {
-      scheduleStep(IDLE_INTERVAL_NS);
+
     } else {
       requestPage(leaders.getFirst().getLeaderTerm().getShard());
     }
@@ -151,12 +180,9 @@ final class CacheWarmer {
   /** Returns a number that changes with each request, message and write of this node's leaders. */
   private long countActivity() {
     long count = 0;
-    for (int shard = 0; shard < host.links.getShardCount(); shard++) {
-      ShardLeader leader = host.getLeader(shard);
-      if (leader != null) {
-        count +=
-            host.getMessageCount(shard) + leader.getLeaderTerm().getLog().getContextWriteCount();
-      }
+    for (ShardLeader shardLeader : host.getLeaders()) {
+      LeaderTerm leader = shardLeader.getLeaderTerm();
+      count += host.getMessageCount(leader.getShard()) + leader.getLog().getContextWriteCount();
     }
     return count;
   }
@@ -179,20 +205,27 @@ final class CacheWarmer {
 
   /** Starts after {@code ownShard}, so that the nodes do not all ask one shard at once. */
   private @Nullable Page takeFirstPage(int ownShard) {
-    if (selectedClasses == null) {
-      selectedClasses = Census.selectClasses(censuses.values(), cache.getMaxWarmContextCount());
-    }
-    for (Map<Integer, Set<Integer>> shards :
+    for (Map<Integer, SortedSet<Integer>> shards :
         List.of(unfetchedClasses.tailMap(ownShard), unfetchedClasses.headMap(ownShard))) {
-      for (Map.Entry<Integer, Set<Integer>> shard : shards.entrySet()) {
-        List<Integer> classIds =
-            selectedClasses.stream().filter(shard.getValue()::contains).toList();
+      for (Map.Entry<Integer, SortedSet<Integer>> shard : shards.entrySet()) {
+        List<Integer> classIds = List.copyOf(shard.getValue());
         if (!classIds.isEmpty()) {
-          classIds.forEach(shard.getValue()::remove);
+          shard.getValue().clear();
           return new Page(shard.getKey(), new FetchPage(++lastFetchId, classIds, 0));
         }
       }
     }
     return null;
+  }
+
+  private void repeatReports() {
+    host.getLeaders().forEach(leader -> leader.censusPublisher.repeatReport());
+    requestCheck();
+  }
+
+  private static SortedSet<Integer> listClasses(Census census) {
+    SortedSet<Integer> classIds = new TreeSet<>();
+    census.classCounts().forEach(count -> classIds.add(count.classId()));
+    return classIds;
   }
 }

@@ -60,7 +60,7 @@ public final class ShardHost {
   final ContendedUnits contendedUnits = new ContendedUnits();
   final LongRunSlots longRunSlots = new LongRunSlots();
 
-  private final ShardRouter router;
+  final ShardRouter router;
   private final @Nullable ShardLeader[] leaders;
 
   /**
@@ -318,7 +318,7 @@ public final class ShardHost {
 
   private void onLeaderChanged(int shard) {
     links.forgetLeaderTerm(shard);
-    cacheWarmer.reportCensusesTo(router.getLeader(shard));
+    cacheWarmer.onLeaderChanged(shard);
     fencedLeaders.values().forEach(leader -> leader.onLeaderChanged(shard));
     sortedLeaders.forEach(leader -> leader.onLeaderChanged(shard));
   }

@@ -38,6 +38,7 @@ import dev.tenure.core.commit.ShardMessage.Release;
 import dev.tenure.core.commit.ShardMessage.ShareReport;
 import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
+import dev.tenure.core.commit.ShardMessage.WarmingPlan;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
@@ -63,6 +64,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   final CensusPublisher censusPublisher;
   final WatchServer watches;
 
+  private final CensusRegistry censusRegistry;
   private final CacheWarmer cacheWarmer;
   private final LeaderTerm leader;
   private final Participant participant;
@@ -91,6 +93,8 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     this.readAhead = new ReadAhead(log.getStore());
     this.censusPublisher =
         new CensusPublisher(leader, host.nodeState.getCache().getMaxWarmContextCount());
+    this.censusRegistry =
+        new CensusRegistry(leader, host.nodeState.getCache().getMaxWarmContextCount());
     this.cacheWarmer = host.cacheWarmer;
     this.events =
         new EventCoordinator(
@@ -203,7 +207,8 @@ public final class ShardLeader implements LeaderTerm.Hooks {
         }
       }
       case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
-      case CensusReport report -> cacheWarmer.handleCensus(sender, fromShard, report.census());
+      case CensusReport report -> censusRegistry.handleCensus(sender, fromShard, report.census());
+      case WarmingPlan plan -> cacheWarmer.handlePlan(plan);
       case FetchPage request ->
           leader.sendReply(
               sender, fromShard, censusPublisher.answerRequest(request), Urgency.IMMEDIATE);
@@ -245,6 +250,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     participant.onLeaderChanged(shard);
     coordinator.onLeaderChanged(shard);
     fetcher.onLeaderChanged(shard);
+    censusRegistry.onLeaderChanged(shard);
     admission.onLeaderChanged(shard);
     if (followUps != null) {
       followUps.onLeaderChanged(shard);

@@ -118,6 +118,24 @@ class CacheWarmingTest {
   }
 
   @Test
+  void nodesAskOnlyTheShardsThatHaveSelectedContexts() {
+    int nodeCount = 24;
+    cluster = Clusters.createBuilder(nodeCount).start();
+    PacketFilter traffic = copyWarmingMessages();
+    cluster.getClient().create(TreeNode::new, ROOT.getId());
+    cluster.getClient().call(ROOT, TreeNode::addChildren, CHILD_COUNT);
+    cluster.runFor(WARMING_DURATION);
+
+    // Every shard has directory entries, and one has the contexts.
+    assertThat(
+            traffic.getPackets().stream()
+                .map(packet -> List.of(packet.sender(), packet.destination()))
+                .distinct())
+        .hasSizeLessThanOrEqualTo(4 * nodeCount);
+    assertThat(countFetchesOfReads()).isZero();
+  }
+
+  @Test
   void emptyClusterSendsNoCensus() {
     cluster = Clusters.createBuilder(NODE_COUNT).start();
     PacketFilter traffic = copyWarmingMessages();
