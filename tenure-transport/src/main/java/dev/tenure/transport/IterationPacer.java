@@ -126,7 +126,7 @@ public final class IterationPacer {
     int gain = writeCount > 0 ? DURATION_PER_EXCESS_WAIT : HANDOFF_DURATION_PER_EXCESS_WAIT;
     long coreWaitNs = gain * (meanCoreWaitNs - NORMAL_CORE_WAIT_NS);
     long floorNs = Math.max(minDurationNs, pollIntervalNs);
-    return Math.min(Math.max(Math.max(outputNs, coreWaitNs), floorNs), MAX_DURATION_NS);
+    return Math.max(Math.min(Math.max(outputNs, coreWaitNs), MAX_DURATION_NS), floorNs);
   }
 
   /** Records how late a sleep ended. One that was ended early says nothing about the cores. */
