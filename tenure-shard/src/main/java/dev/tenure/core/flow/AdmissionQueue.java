@@ -140,6 +140,7 @@ public final class AdmissionQueue {
   public void reviewWindow() {
     long nowNs = getNowNs();
     window.updateCapacity(nowNs);
+    queue.recordTick(nowNs);
     if (host.getTicker().isLoopBusy()) {
       queue.recordBusyConsumer(nowNs);
     }

@@ -27,7 +27,9 @@ final class Backlog<T> {
   private long lastEmptyNs;
   private long lastServedNs;
 
-  /** The sum of the stalls in the service since the queue was last empty. */
+  private long lastTickNs = Long.MIN_VALUE;
+
+  /** The sum of the consumer's stalls since the queue was last empty. */
   private long stalledNs;
 
   private long sampleNs;
@@ -116,6 +118,15 @@ final class Backlog<T> {
     }
   }
 
+  /**
+   * Reports that the consumer's loop runs. A short gap in its service is then no stall: a saturated
+   * shard answers a whole window of events at once.
+   */
+  void recordTick(long nowNs) {
+    stalledNs = getStalledNs(nowNs);
+    lastTickNs = nowNs;
+  }
+
   private boolean shouldRefuse(long nowNs) {
     if (isOverloaded(nowNs)) {
       return getWaitNs(nowNs) > LIMITS.targetDelayNs();
@@ -139,7 +150,8 @@ final class Backlog<T> {
   }
 
   private long getStalledNs(long nowNs) {
-    return stalledNs + (nowNs - lastServedNs > LIMITS.targetDelayNs() ? nowNs - lastServedNs : 0);
+    long gapNs = nowNs - Math.max(lastServedNs, lastTickNs);
+    return stalledNs + (gapNs > LIMITS.targetDelayNs() ? gapNs : 0);
   }
 
   private long getWaitNs(long nowNs) {

@@ -77,6 +77,16 @@ class BacklogTest {
   }
 
   @Test
+  void overloadOfARunningConsumerThatIsAnsweredInBatchesIsRefusedAfterOneSecond() {
+    for (int tick = 0; tick < 150; tick++) {
+      backlog.recordTick(TimeUnit.MILLISECONDS.toNanos(nowMs));
+      runQueue(10, 5, tick % 10 == 0 ? 10 : 0);
+    }
+
+    assertThat(firstRefusalMs).isBetween(1_000L, 1_100L);
+  }
+
+  @Test
   void shrinkingBurstIsNotRefused() {
     runQueue(1, 20_000, 1);
     runQueue(2_900, 1, 10);

@@ -30,6 +30,8 @@ class CpuOverloadTest {
   /** About the most that the leader can commit per second at {@link #MESSAGE_COST}. */
   private static final int CAPACITY = 4_000;
 
+  private static final int ONE_PHASE_CAPACITY = 7_000;
+
   private static final int NORMAL_RATE = CAPACITY * 8 / 10;
   private static final long NORMAL_LATENCY_MS = 50;
 
@@ -60,8 +62,7 @@ class CpuOverloadTest {
 
   @Test
   void threefoldLoadWithRetriesKeepsGoodputAndRecovers() {
-    assertThreefoldLoadKeepsGoodput(
-        CAPACITY, /* onsetSeconds= */ 2, CAPACITY * 12 / 10, /* expectedHandoverCount= */ 0);
+    assertThreefoldLoadKeepsGoodput(CAPACITY, CAPACITY * 12 / 10, /* expectedHandoverCount= */ 0);
   }
 
   @Nested
@@ -85,8 +86,7 @@ class CpuOverloadTest {
 
     @Test
     void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
-      assertThreefoldLoadKeepsGoodput(
-          CAPACITY, /* onsetSeconds= */ 2, RELIEVED_CAPACITY, /* expectedHandoverCount= */ 1);
+      assertThreefoldLoadKeepsGoodput(CAPACITY, RELIEVED_CAPACITY, /* expectedHandoverCount= */ 1);
     }
   }
 
@@ -97,8 +97,6 @@ class CpuOverloadTest {
       placement = PlacementPolicy.SCATTER,
       isBalancerEnabled = false)
   class WithOnePhaseCommits {
-    private static final int ONE_PHASE_CAPACITY = 7_000;
-
     @Test
     void busyLeaderSustainsMoreAndStopsAskingForThemWhenTheLoadFalls() {
       Phase busy = load.runPhase(CAPACITY * 14 / 10, 1_500);
@@ -112,16 +110,10 @@ class CpuOverloadTest {
       assertThat(getCount("coordinator.one_phase_commits")).isPositive().isEqualTo(onePhaseCount);
     }
 
-    /**
-     * The onset lasts for the whole burst delay, by which every queue is known to be overloaded.
-     */
     @Test
     void threefoldLoadWithRetriesKeepsGoodputAndRecovers() {
       assertThreefoldLoadKeepsGoodput(
-          ONE_PHASE_CAPACITY,
-          /* onsetSeconds= */ 3,
-          ONE_PHASE_CAPACITY * 12 / 10,
-          /* expectedHandoverCount= */ 0);
+          ONE_PHASE_CAPACITY, ONE_PHASE_CAPACITY * 12 / 10, /* expectedHandoverCount= */ 0);
     }
 
     @Test
@@ -140,12 +132,27 @@ class CpuOverloadTest {
     }
   }
 
+  @Nested
+  @TenureTest(
+      value = CounterGroup.class,
+      nodeCount = 8,
+      placement = PlacementPolicy.SCATTER,
+      disabledFeatures = "shares")
+  class WithBalancerAndOnePhaseCommits {
+    /** The relieved node handles one message for each event, unless its counter is split. */
+    @Test
+    void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
+      assertThreefoldLoadKeepsGoodput(
+          ONE_PHASE_CAPACITY, WithBalancer.MESSAGES_PER_SECOND, /* expectedHandoverCount= */ 1);
+    }
+  }
+
   private void assertThreefoldLoadKeepsGoodput(
-      int capacity, int onsetSeconds, int maxGoodput, int expectedHandoverCount) {
+      int capacity, int maxGoodput, int expectedHandoverCount) {
     int normalRate = capacity * 8 / 10;
     List<Long> initialFailureCounts = countLeaderFailures();
     long initialHandoverCount = getCount("placement.leaders_shed");
-    Phase onset = load.runPhase(3 * capacity, 1_000 * onsetSeconds, 5);
+    Phase onset = load.runPhase(3 * capacity, 2_000, 5);
     Phase overload = load.runPhase(3 * capacity, 4_000, 5);
     Phase recovery = load.runPhase(normalRate, 2_000);
     Phase recovered = load.runPhase(normalRate, 500);
@@ -159,7 +166,7 @@ class CpuOverloadTest {
 
     assertThat(getCount("placement.leaders_shed") - initialHandoverCount)
         .isEqualTo(expectedHandoverCount);
-    assertThat(onset.commitCount / onsetSeconds).isGreaterThan(normalRate);
+    assertThat(onset.commitCount / 2).isGreaterThan(normalRate);
     assertThat(overload.commitCount / 4).isBetween(normalRate, maxGoodput);
     assertThat(overload.maxLatencyMs).isLessThan(1_000);
     assertThat(load.getMaxPendingCount()).isLessThan(4 * capacity);
