@@ -56,7 +56,7 @@ The first rule had one share of 10%, for an interval of up to 5 ms on each conne
 
 A loop that only hands its output to the I/O thread ticks at 0.5 ms at most. 0.2 ms and 1 ms gave the same p50 within 0.3 ms at 40,000/s, and 1.5 ms added 1 ms at 60,000/s and saved nothing.
 
-It also sleeps for twice its excess wait for a core, where a loop that writes keeps six times. On the machines that wait is mostly the latency of a wake-up. Three nodes of 9 loops saturated at the same rate with 0, 6 and 12. Several loops on starved cores were not measured.
+It also sleeps for twice its excess wait for a core, where a loop that writes keeps six times. On the machines that wait is mostly the latency of a wake-up. Three nodes of 9 loops saturated at the same rate with 0, 6 and 12. On 11 cores that other work shared, 3 nodes of 8 loops at 8,000/s had a p50 of 19.8 with 6 and 18.4 with 2, and the same p99.
 
 | sweep of the gain on 40 machines: p50, p99 | 20,000/s | 80,000/s | 140,000/s, with 3,000 to 4,900 refused a second |
 | --- | --- | --- | --- |
