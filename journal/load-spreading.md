@@ -69,3 +69,8 @@ Spreading skips every context that has a way back, so it never undoes a gatherin
 The department and its quota stay, so the hot shard still takes part in every enrollment. Only shares of that counter would remove it.
 
 `SpreadingTest` has the move without a refusal, the return, and a busy shard that is left alone.
+
+## Writes of one member
+An owner that creates many independent members keeps them all on its shard, and their writes were that shard's own events, which never spread anything. So such an application was limited to one loop until its shard reached the size of a split.
+An event that uses one context needs one shard wherever that lives, so it now counts like a read. Events that use several members still do not, since spreading would give them more shards.
+`SpreadingTest` has the case, at 11,000 writes a second without a refusal. It was not measured on real processes.

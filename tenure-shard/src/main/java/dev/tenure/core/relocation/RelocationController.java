@@ -76,7 +76,7 @@ public final class RelocationController {
   /** Reports a read of {@code target} that has claimed nothing. */
   public void recordLocalRead(ContextKey target) {
     if (leader.isEnabled(Feature.SPREADING)) {
-      spreading.recordRead(target);
+      spreading.recordSingleContext(target);
     }
     affinity.recordLocalRead(target);
   }

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Relieves a shard that is saturated by <em>visits</em>: prepares, and reads of contexts that live
- * here only because their owner does. It samples them, moves the busy subtrees to their default
+ * Relieves a shard that is saturated by <em>visits</em>: prepares, and events of one context that
+ * lives here only because its owner does. It samples them, moves the busy subtrees to their default
  * shards, and has the common counters split. Whatever else most visits have in common is only read,
  * so the other shards then use standing copies.
  */
@@ -100,17 +100,18 @@ final class Spreading {
     // A plan is in ownership order, so its system contexts come first.
     int size = contexts.size();
     if (size > 0
-        && !contexts.getLast().hasEffect()
         && contexts.getLast().shard() == leader.getShard()
         && (size == 1 || contexts.get(size - 2).context().isSystem())) {
-      recordRead(contexts.getLast().context());
+      recordSingleContext(contexts.getLast().context());
     } else {
       ownEventCount++;
     }
   }
 
-  /** Reports an event that has only read {@code target}. */
-  void recordRead(ContextKey target) {
+  /**
+   * Reports an event that has used only {@code target}, and so needs one shard wherever that lives.
+   */
+  void recordSingleContext(ContextKey target) {
     if (target.isSystem()
         || leader.getLinks().getShardLayout().getDefaultShard(target) == leader.getShard()
         || (sample != null && tree.isGathered(target))) {
@@ -118,7 +119,7 @@ final class Spreading {
       return;
     }
     if (sample != null && !sample.isComplete()) {
-      sample.addRead(target);
+      sample.addTarget(target);
     }
     countVisit();
   }

@@ -56,7 +56,7 @@ final class VisitSample {
   }
 
   /** The ancestors count too, so that the subtrees are those that a prepare would show. */
-  void addRead(ContextKey target) {
+  void addTarget(ContextKey target) {
     for (ContextKey context = target; context != null; context = tree.findParent(context)) {
       counts.merge(context, 1, Integer::sum);
     }

@@ -110,6 +110,24 @@ class SpreadingTest {
   }
 
   @Test
+  void shardThatIsSaturatedByWritesOfSingleMembersSpreadsThemWithoutRefusals() {
+    createTree(/* commitsInOnePhase= */ true);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(2));
+    List<Ref<TreeNode>> targets =
+        branches.stream().filter(branch -> client.getHashShard(branch) != 0).toList();
+
+    List<Outcome<Void>> outcomes =
+        sendEvents(
+            1_000,
+            index -> client.submit(targets.get(index % targets.size()), TreeNode::incrementCount));
+
+    outcomes.forEach(Outcome::getOrThrow);
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+    assertThat(targets.stream().mapToInt(target -> client.call(target, TreeNode::getCount)).sum())
+        .isEqualTo(outcomes.size());
+  }
+
+  @Test
   void shardWithSpareTimeSpreadsNothing() {
     createTree(/* commitsInOnePhase= */ true);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.dividedBy(2));
