@@ -59,16 +59,48 @@ On 3 real nodes of 10 loops and 32 cores, with syncs of 0.8 to 1.4 ms and no ste
 
 **I had expected that acting early would be gentlest.** But a new JVM's loop is saturated for 3 s at a rate that it later holds, and spreading then cost latency for good. It also went on moving rarely used subtrees, 3,275 contexts in all.
 
+So the next version waited for 4 s at 95%. The step to 100,000/s then spread nothing, and saturation rose from 118,800 to 130,500/s, in one run.
+
+## Under overload
+That version failed where it was needed most:
+
+| observation | change (996edaaa) |
+| --- | --- |
+| On 40 machines it never started, because a saturated loop that shares its cores gets only 0.70 to 0.76 of one | A second trigger at 0.6, with at least 15,000 visits/s |
+| Reads of courses saturated the shard, and only prepares counted | A read of a context that lives with its owner is a *visit* too |
+| In the simulator, an overloaded shard moved 2 to 6 contexts a second | Several batches of subtrees at a time |
+| The quota stayed, so the shard still took part in every enrollment | It is [split into shares](counter-shares.md), before the first move |
+
+More moves at once are not better. With CPU time charged, 3 simulated nodes of 10 loops, 80% of 60,000 requests/s on one department, and 6,100 contexts to move:
+
+| moves at a time | 16 | 8 | 4 | 2 |
+| --- | --- | --- | --- | --- |
+| refused requests | about 50,000 | 13,000 to 23,000 | 1,500 to 35,000 | 1,300 to 4,000 |
+
+Each move makes the plans that used the context stale, and every node fetches it again. On 3 real nodes, a build with 16 moves at a time fell to 51,000 to 61,000/s for 7 s in a step to 130,000/s.
+
 ## Decision
-On by default, but only after 4 s at 95%, when the alternative is refusals. It moves only subtrees in at least 1 of 1,024 prepares, one batch at a time.
-With that trigger, the step to 100,000/s spread nothing, and saturation rose from 118,800 to 130,500/s after 2,500 contexts had moved, in one run. That is half the gain of moving every subtree.
-A shard must receive four prepares for each event of its own. Otherwise either all shards are equally busy, or it coordinates contended events, which are faster together.
+On by default. A saturated shard spreads after 0.3 s if it has 32 visits for each event of a typical shard, and after 4 s if it has four.
+With fewer, either all shards are equally busy, or it coordinates contended events, which are faster together. It runs two moves at a time, or one for every 20 shards.
 
 Spreading skips every context that has a way back, so it never undoes a gathering. A gathering may take a spread context, which keeps its origin.
 
-The department and its quota stay, so the hot shard still takes part in every enrollment. Only shares of that counter would remove it.
+## What remains
+**The transition still refuses requests.** On 3 real nodes of 10 loops, in single unchecked runs of a build just before 996edaaa:
 
-`SpreadingTest` has the move without a refusal, the return, and a busy shard that is left alone.
+| step from idle | refused | afterwards |
+| --- | --- | --- |
+| 80% on one department, 70,000/s | 38,351 in 3 s | not measured |
+| 80% on one department, 100,000/s | 148,000 in 5 s | p99 55 ms, with 3.5 cores stolen |
+| The same with 80% reads, closed loop | 112,289 | 284,000/s, from 184,000 |
+| 30% on one department, 130,000/s | 43,892 in 4 s | p99 122 ms |
+
+The last row should not have spread: in the simulator that load has 20 visits for each event, and that cluster reaches 152,000/s without a move.
+That build took the shard's own events as typical, and a backlog probably slowed them more than the visits. The simulator did not reproduce that.
+The shard now also reads the other shards' rates from the attempt numbers in their prepares, and uses the higher figure. I have not measured that on real nodes.
+The warm-up neither splits nor spreads, so the first transition also runs uncompiled code.
+
+`SpreadingTest` has the move without a refusal, the overload, the reads, the return, and a busy shard that is left alone.
 
 ## Writes of one member
 An owner that creates many independent members keeps them all on its shard, and their writes were that shard's own events, which never spread anything. So such an application was limited to one loop until its shard reached the size of a split.

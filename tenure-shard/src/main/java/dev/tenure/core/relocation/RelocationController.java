@@ -59,7 +59,7 @@ public final class RelocationController {
     }
     returns.recordUse(contexts);
     if (leader.isEnabled(Feature.SPREADING)) {
-      spreading.recordPrepare(contexts);
+      spreading.recordPrepare(prepare.attempt(), contexts);
     }
   }
 

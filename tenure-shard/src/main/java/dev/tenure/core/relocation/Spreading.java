@@ -1,5 +1,6 @@
 package dev.tenure.core.relocation;
 
+import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.share.CounterSplitter;
@@ -20,9 +21,8 @@ final class Spreading {
   /** The clock is read once for this many visits. */
   private static final int VISITS_PER_CHECK = 256;
 
-  /** The least load of an interval. The shard's own events show how busy the other shards are. */
-  private record Load(
-      long durationNs, double cpuShare, int visitsPerSecond, int visitsPerOwnEvent) {}
+  /** The least load of an interval, in which a typical shard coordinates some number of events. */
+  private record Load(long durationNs, double cpuShare, int visitsPerSecond, int visitsPerEvent) {}
 
   /** With fewer visits, all shards are as busy, or this one coordinates contended events. */
   private static final Load BUSY_PERIOD = new Load(PERIOD_NS, 0.5, 8_000, 4);
@@ -44,6 +44,7 @@ final class Spreading {
     private final long startCpuNs = scheduler.getCpuTimeNs();
     private final long startVisitCount = visitCount;
     private final long startOwnEventCount = ownEventCount;
+    private final VisitorActivity visitors = new VisitorActivity();
 
     long getDurationNs() {
       return scheduler.getNowNs() - startNs;
@@ -55,7 +56,12 @@ final class Spreading {
       return durationNs >= (double) load.durationNs()
           && (double) (scheduler.getCpuTimeNs() - startCpuNs) >= load.cpuShare() * durationNs
           && (double) addedVisitCount * 1e9 >= load.visitsPerSecond() * durationNs
-          && addedVisitCount >= load.visitsPerOwnEvent() * (ownEventCount - startOwnEventCount);
+          && addedVisitCount >= load.visitsPerEvent() * estimateEventsPerShard();
+    }
+
+    /** A backlog slows this shard's own events more than its visits, so they are a lower bound. */
+    private long estimateEventsPerShard() {
+      return Math.max(ownEventCount - startOwnEventCount, visitors.getMedianAttemptCount());
     }
   }
 
@@ -87,7 +93,10 @@ final class Spreading {
     this.period = new Interval();
   }
 
-  void recordPrepare(List<ContextClaims> contexts) {
+  void recordPrepare(AttemptId attempt, List<ContextClaims> contexts) {
+    if (busySpan != null) {
+      busySpan.visitors.recordAttempt(attempt);
+    }
     if (sample != null && !sample.isComplete()) {
       sample.addVisit(contexts);
       splitter.samplePrepare(contexts);

@@ -117,15 +117,23 @@ class CounterSharesTest {
     assertThat(isSplit()).isTrue();
   }
 
+  @Test
+  void uncheckedAdditionBeyondItsShareMerges() {
+    splitQuota(0, LIMIT);
+    PacketFilter reports = holdShareReports();
+
+    onShard(2).call(BUDGET, Budget::addWithoutCheck, getCaller(2), 0, 900);
+
+    assertThat(addAmount(1, 200)).isInstanceOf(Outcome.Rejected.class);
+    assertThat(isSplit()).isFalse();
+    reports.stopCapture();
+  }
+
   /** Each is valid alone, and both are planned on the share's value 0. */
   @Test
   void concurrentAdditionsKeepTheirShareWithinItsBounds() {
     splitQuota(0, LIMIT);
-    // The report of an exhausted share would merge the counter.
-    PacketFilter reports =
-        cluster
-            .getNetwork()
-            .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.ShareReport);
+    PacketFilter reports = holdShareReports();
     for (int shard : List.of(0, 2, 3)) {
       addAmount(shard, 250).getOrThrow();
     }
@@ -343,6 +351,13 @@ class CounterSharesTest {
     return cluster
         .getNetwork()
         .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.Prepare);
+  }
+
+  /** The report of an exhausted share would merge the counter. */
+  private PacketFilter holdShareReports() {
+    return cluster
+        .getNetwork()
+        .holdPackets(packet -> packet.findShardMessage() instanceof ShardMessage.ShareReport);
   }
 
   private Outcome<Void> addAmount(int shard, int amount) {

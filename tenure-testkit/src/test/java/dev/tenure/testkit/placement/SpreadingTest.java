@@ -21,9 +21,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Events of five other shards, each of which needs the root and one of 40 branches on shard 0. */
+/** Events of other shards, each of which needs the root and one of 40 branches on shard 0. */
 class SpreadingTest {
-  private static final int VISITOR_COUNT = 5;
+  private static final int NODE_COUNT = 6;
+  private static final int FEW_VISITORS = 5;
+
+  /** Shard 0 then has enough visits for each event of another shard to spread without a delay. */
+  private static final int MANY_VISITORS = 47;
+
   private static final int BRANCH_COUNT = 40;
   private static final int EVENTS_PER_MS = 11;
 
@@ -36,21 +41,21 @@ class SpreadingTest {
   private List<Ref<TreeNode>> visitors;
   private List<Ref<TreeNode>> branches;
 
-  private void createTree(boolean commitsInOnePhase) {
+  private void createTree(int visitorCount, boolean commitsInOnePhase) {
     ProtocolOptions options =
         ProtocolOptions.parse(commitsInOnePhase ? List.of() : List.of("one-phase-commit"));
     cluster =
-        Clusters.createBuilder(VISITOR_COUNT + 1)
+        Clusters.createBuilder(NODE_COUNT)
             .configureNodes(
-                config -> config.setShardCount(VISITOR_COUNT + 1).setProtocolOptions(options))
+                config -> config.setShardCount(visitorCount + 1).setProtocolOptions(options))
             .start();
     client = cluster.getClient();
     root = Clusters.createOnShard(cluster, 0);
-    visitors = listChildren(root, 0, VISITOR_COUNT);
-    branches = listChildren(root, VISITOR_COUNT, VISITOR_COUNT + BRANCH_COUNT);
-    client.call(root, TreeNode::addChildren, VISITOR_COUNT + BRANCH_COUNT);
+    visitors = listChildren(root, 0, visitorCount);
+    branches = listChildren(root, visitorCount, visitorCount + BRANCH_COUNT);
+    client.call(root, TreeNode::addChildren, visitorCount + BRANCH_COUNT);
     branches.forEach(branch -> client.call(branch, TreeNode::addChildren, 1));
-    for (int shard = 1; shard <= VISITOR_COUNT; shard++) {
+    for (int shard = 1; shard <= visitorCount; shard++) {
       ContextMoveRequest move =
           new ContextMoveRequest(StoredNames.getContextKey(visitors.get(shard - 1)), shard, 0);
       Clusters.runOnLeader(cluster, shard, ContextMoveRequest.COMMAND, move);
@@ -61,7 +66,7 @@ class SpreadingTest {
   @ValueSource(booleans = {false, true})
   void saturatedShardSpreadsItsBusySubtreesWithoutRefusalsUntilTheLoadEnds(
       boolean commitsInOnePhase) {
-    createTree(commitsInOnePhase);
+    createTree(FEW_VISITORS, commitsInOnePhase);
     cluster
         .awaitLeader(0)
         .setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(commitsInOnePhase ? 2 : 1));
@@ -79,8 +84,9 @@ class SpreadingTest {
 
   @Test
   void overloadedShardLeavesThePathOfItsCommonCounterUntilTheLoadEnds() {
-    createTree(/* commitsInOnePhase= */ false);
-    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(4));
+    createTree(MANY_VISITORS, /* commitsInOnePhase= */ false);
+    // The other shards of the same loop add the overload.
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
     long onsetCount =
         sendEvents(2_000, this::submitIncrement).stream()
             .filter(Outcome.Committed.class::isInstance)
@@ -88,8 +94,8 @@ class SpreadingTest {
     long messageCount = countMessagesOfRootShard();
     int laterCount = runEvents(500);
 
-    // A quarter of the branches hash to this shard, and their events send it two messages each.
-    assertThat(countMessagesOfRootShard() - messageCount).isLessThan(laterCount * 6L / 10);
+    // Only the events of the branches that hash to this shard send it two messages each.
+    assertThat(countMessagesOfRootShard() - messageCount).isLessThan(laterCount * 3L / 10);
     assertThat(cluster.getCounters()).containsEntry("shares.splits", 1L);
     assertThat(cluster.getCounters().getOrDefault("admission.hand_downs", 0L)).isZero();
     assertThat(SplitCounters.checkMerges(cluster, ProtocolOptions.DEFAULT)).isOne();
@@ -98,7 +104,7 @@ class SpreadingTest {
 
   @Test
   void shardThatIsSaturatedByReadsSpreadsTheirTargets() {
-    createTree(/* commitsInOnePhase= */ false);
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ false);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(2));
     List<Ref<TreeNode>> targets =
         branches.stream().filter(branch -> client.getHashShard(branch) != 0).toList();
@@ -109,9 +115,20 @@ class SpreadingTest {
     branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
   }
 
+  /** Shard 0 finishes no event of its own, as in a backlog. */
+  @Test
+  void briefOverloadByFewShardsSpreadsNothing() {
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(4));
+
+    sendEvents(2_000, this::submitIncrement);
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
+  }
+
   @Test
   void shardThatIsSaturatedByWritesOfSingleMembersSpreadsThemWithoutRefusals() {
-    createTree(/* commitsInOnePhase= */ true);
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(2));
     List<Ref<TreeNode>> targets =
         branches.stream().filter(branch -> client.getHashShard(branch) != 0).toList();
@@ -129,7 +146,7 @@ class SpreadingTest {
 
   @Test
   void shardWithSpareTimeSpreadsNothing() {
-    createTree(/* commitsInOnePhase= */ true);
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.dividedBy(2));
     runEvents(7_000);
 
@@ -151,7 +168,7 @@ class SpreadingTest {
     return client.submit(
         root,
         TreeNode::incrementWith,
-        asContext(visitors.get(index % VISITOR_COUNT)),
+        asContext(visitors.get(index % visitors.size())),
         asContext(branches.get(index % BRANCH_COUNT)));
   }
 
