@@ -122,7 +122,8 @@ public final class PlacementService {
   private void handleMessage(Address sender, ClusterMessage message) {
     ClusterMap map = Objects.requireNonNull(maps.getMap());
     Controller controller = getController();
-    if (message instanceof Poll && getDiskFailure() == null) {
+    if (message instanceof Poll poll && getDiskFailure() == null) {
+      reconciler.recordPoll(poll.mapVersion());
       maps.sendMessage(sender, reconciler.createNodeReport());
     } else if (message instanceof Split split && map.hasShard(split.shard())) {
       shards.splitShard(split.shard(), split.destinationShard(), split.byteCount());

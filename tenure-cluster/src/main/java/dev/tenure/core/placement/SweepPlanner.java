@@ -16,10 +16,10 @@ final class SweepPlanner {
    */
   static void planSweep(
       MapDraft draft, ControllerOptions options, BiConsumer<Address, Split> splitSender) {
+    // The reports show the work that follows an opening only from the next sweep on.
+    boolean wasGrowing = GrowthPlanner.isGrowing(draft.getMap());
     RepairPlanner.planRepairs(draft);
-    if (!options.isBalancerEnabled()
-        || !draft.isHealthy()
-        || GrowthPlanner.isGrowing(draft.getMap())) {
+    if (!options.isBalancerEnabled() || !draft.isHealthy() || wasGrowing) {
       return;
     }
     if (!draft.getView().nodesWithGrowthWork().isEmpty()) {

@@ -64,6 +64,19 @@ class GrowthPlannerTest {
   }
 
   @Test
+  void emptyAddedShardsAttractNoReplicaAsTheyOpen() {
+    ClusterModel model = ClusterModel.createSettled(3);
+    IntStream.range(0, 6).forEach(shard -> model.sizesBytes.put(shard, 50L << 20));
+    model.addMembers(ClusterModel.createMembers(3, 9));
+
+    while (model.map.shardLayout().openShardCount() < 18) {
+      assertThat(model.runSweep()).isTrue();
+    }
+
+    assertThat(model.getCount("replicas_balanced")).isZero();
+  }
+
+  @Test
   void replacingTwoNodesAddsNoShard() {
     ClusterModel model = ClusterModel.createSettled(3);
 
