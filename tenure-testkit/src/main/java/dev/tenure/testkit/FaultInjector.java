@@ -134,7 +134,7 @@ public final class FaultInjector {
 
   /**
    * Does what {@code tenure recover} does for each added shard that cannot start, because one of
-   * its first replicas has lost its node or its disk. Call it after {@link
+   * its first replicas has lost its node or disk while another has restarted. Call it after {@link
    * #declareDisksIntactIfNeeded}.
    */
   public void recoverUnstartedShards() {

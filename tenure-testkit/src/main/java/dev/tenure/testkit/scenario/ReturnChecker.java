@@ -6,6 +6,7 @@ import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.relocation.ResidentTree;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.testkit.SimulatedCluster;
@@ -40,8 +41,15 @@ public final class ReturnChecker {
     }
     origins.forEach((context, origin) -> {
       int shard = findResidence(cluster, context);
+      // Once it has returned, added shards can open and take it.
+      ShardLayout layout = cluster.getShardLayout();
+      boolean wasRedistributed =
+          shard >= layout.hashShardCount()
+              && shard == layout.getDefaultShard(context)
+              && layout.wasDefaultShard(context, origin);
       // A member that has returned first follows its only owner, if that leaves the same shard.
       if (shard != origin
+          && !wasRedistributed
           && (shard < 0
               || new ResidentTree(getStore(cluster, shard)).findParent(context) == null)) {
         throw new Violation(
