@@ -34,6 +34,13 @@ record JvmSizing(String profile, long maxHeapMib, int coreCount, int minIteratio
   /** Above this, a loop's own measure of its wait for a core decides. */
   private static final int MAX_ITERATION_US = 1_500;
 
+  /**
+   * A wake-up of one of hundreds of nodes finds cold CPU caches; see journal/hundreds-of-nodes.md.
+   */
+  private static final int DENSE_ITERATION_US_PER_NODE_OF_A_CORE = 1_920;
+
+  private static final int MAX_DENSE_ITERATION_US = 16_000;
+
   static JvmSizing chooseForThisMachine(int nodeCount) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -48,7 +55,7 @@ record JvmSizing(String profile, long maxHeapMib, int coreCount, int minIteratio
     int minIterationUs =
         nodeCount < MIN_BATCHING_NODE_COUNT || nodeCount <= coreCount
             ? 0
-            : Math.min(MAX_ITERATION_US, ITERATION_US_PER_NODE_OF_A_CORE * nodeCount / coreCount);
+            : computeMinIterationUs((double) nodeCount / coreCount);
     if (budgetMib >= LATENCY_RESIDENT_MIB && nodeCount <= MAX_LATENCY_NODES_PER_CORE * coreCount) {
       return new JvmSizing("latency", heapMib, coresPerNode, minIterationUs);
     }
@@ -57,5 +64,13 @@ record JvmSizing(String profile, long maxHeapMib, int coreCount, int minIteratio
         Math.max(MIN_COMPACT_HEAP_MIB, Math.min(budgetMib - COMPACT_NON_HEAP_MIB, heapMib)),
         coresPerNode,
         minIterationUs);
+  }
+
+  private static int computeMinIterationUs(double nodesPerCore) {
+    return (int)
+        (nodesPerCore <= MAX_LATENCY_NODES_PER_CORE
+            ? Math.min(MAX_ITERATION_US, ITERATION_US_PER_NODE_OF_A_CORE * nodesPerCore)
+            : Math.min(
+                MAX_DENSE_ITERATION_US, DENSE_ITERATION_US_PER_NODE_OF_A_CORE * nodesPerCore));
   }
 }

@@ -30,7 +30,14 @@ class JvmSizingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 2, 0", "32, 32, 0", "40, 32, 1000", "40, 16, 1500", "200, 32, 1500"})
+  @CsvSource({
+    "3, 2, 0",
+    "32, 32, 0",
+    "40, 32, 1000",
+    "40, 16, 1500",
+    "200, 32, 12000",
+    "400, 32, 16000"
+  })
   void manyNodesThatShareCoresGetAMinimumIteration(int nodeCount, int coreCount, int expectedUs) {
     assertThat(JvmSizing.chooseForMachine(nodeCount, coreCount, 128 << 10).minIterationUs())
         .isEqualTo(expectedUs);
