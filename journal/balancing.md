@@ -41,7 +41,7 @@ Planning runs on the event loop. The longest unbounded pass took 153 ms, against
 about 5 ms, once in 34 s.
 
 Growth does not preserve the initial cells: nodes end with 5 or 6 replication peers instead of 2.
-Re-forming cells would help batching, and is not done.
+Re-forming cells would help batching, and is not done. [Added shards](adding-shards.md) form cells on the nodes that join together.
 
 ## Splitting a subtree
 
