@@ -55,9 +55,9 @@ final class RestoreCommand implements Callable<Integer> {
     }
     long startNs = System.nanoTime();
     try (AdminSession session = ClusterOption.openAdminSession(descriptorFile)) {
-      addMissingShards(session, backup.getHeader());
+      ClusterMap map = addMissingShards(session, backup.getHeader());
       new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
-          .restoreBackup(session.awaitMap());
+          .restoreBackup(map);
       Deployments.loadStoredVersion(session);
     }
     System.out.printf(
@@ -66,16 +66,20 @@ final class RestoreCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Repeats the growth of the backup's cluster, unless the restore must fail for its founding. */
-  private static void addMissingShards(AdminSession session, BackupHeader header)
+  /**
+   * Repeats the growth of the backup's cluster, unless the restore must fail for its founding.
+   * Returns the resulting map, which the session's own can lag by seconds.
+   */
+  private static ClusterMap addMissingShards(AdminSession session, BackupHeader header)
       throws IOException {
     ClusterMap map = session.awaitMap();
     if (map.policy() == header.policy()
         && map.shardLayout().hashShardCount() == header.shardLayout().hashShardCount()
         && map.shardLayout().openShardCount() < header.shardCount()
         && map.getShardCount() <= header.shardCount()) {
-      new ClusterOperator(session).addShards(header.shardCount(), GROWTH_TIMEOUT);
+      return new ClusterOperator(session).addShards(header.shardCount(), GROWTH_TIMEOUT);
     }
+    return map;
   }
 
   static void printRequirements(BackupHeader header) {

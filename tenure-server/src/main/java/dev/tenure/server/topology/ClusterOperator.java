@@ -142,13 +142,14 @@ public final class ClusterOperator {
             session.sendToLeader(shard, ContextMoveRequest.COMMAND, request, COMMAND_TIMEOUT)));
   }
 
-  /** Raises the number of shards to {@code shardCount}, and waits until all are open. */
-  public void addShards(int shardCount, Duration timeout) throws IOException {
+  /** Raises the number of shards to {@code shardCount}, and returns a map in which all are open. */
+  public ClusterMap addShards(int shardCount, Duration timeout) throws IOException {
     editMap(new MapEditRequest.AddShards(shardCount));
-    awaitStatus(
-        "the start of the shards",
-        timeout,
-        status -> status.map().shardLayout().openShardCount() >= shardCount);
+    return awaitStatus(
+            "the start of the shards",
+            timeout,
+            status -> status.map().shardLayout().openShardCount() >= shardCount)
+        .map();
   }
 
   /** Returns the result of a {@link FieldInspection} of the context {@code name}. */
