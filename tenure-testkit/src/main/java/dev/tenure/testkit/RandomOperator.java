@@ -146,7 +146,6 @@ final class RandomOperator {
               .findFirst()
               .orElseThrow();
       LOG.info("Recovering the unstarted shard {} from {}", shard, survivor);
-      survivor.getCounters().increment("operator.unstarted_shards");
       survivor.execute(() ->
           Objects.requireNonNull(survivor.getNode().getReplicationHost())
               .forceSoleMembership(shard));

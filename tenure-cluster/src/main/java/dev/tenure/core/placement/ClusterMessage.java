@@ -23,7 +23,7 @@ sealed interface ClusterMessage extends Message {
       case Admit.TAG -> new Admit(Member.readFrom(reader), readLoopCount(reader));
       case MapVersion.TAG -> new MapVersion(reader.readVarLong());
       case MapUpdate.TAG -> new MapUpdate(ClusterMap.readFrom(reader));
-      case Poll.TAG -> new Poll(reader.readVarLong());
+      case Poll.TAG -> new Poll();
       case Report.TAG ->
           new Report(
               Member.readFrom(reader),
@@ -117,13 +117,13 @@ sealed interface ClusterMessage extends Message {
     }
   }
 
-  /** The controller's request for a {@link Report}, with the version of its newest map. */
-  record Poll(long mapVersion) implements ClusterMessage {
+  /** The controller's request for a {@link Report}. */
+  record Poll() implements ClusterMessage {
     static final int TAG = 5;
 
     @Override
     public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarLong(mapVersion);
+      writer.writeByte(TAG);
     }
   }
 

@@ -185,7 +185,7 @@ public final class Controller {
     for (int index = 0; index < pollCount && !unpolledProcesses.isEmpty(); index++) {
       for (Member loop : map.getLoops(unpolledProcesses.remove())) {
         monitor.recordPoll(loop.address(), uptimeNs);
-        maps.sendMessage(loop.address(), new Poll(map.version()));
+        maps.sendMessage(loop.address(), new Poll());
       }
     }
   }

@@ -122,8 +122,7 @@ public final class PlacementService {
   private void handleMessage(Address sender, ClusterMessage message) {
     ClusterMap map = Objects.requireNonNull(maps.getMap());
     Controller controller = getController();
-    if (message instanceof Poll poll && getDiskFailure() == null) {
-      reconciler.recordPoll(poll.mapVersion());
+    if (message instanceof Poll && getDiskFailure() == null) {
       maps.sendMessage(sender, reconciler.createNodeReport());
     } else if (message instanceof Split split && map.hasShard(split.shard())) {
       shards.splitShard(split.shard(), split.destinationShard(), split.byteCount());

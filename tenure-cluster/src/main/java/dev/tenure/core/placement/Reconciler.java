@@ -35,9 +35,6 @@ final class Reconciler {
 
   private ClusterMap map;
 
-  /** The version of the controller's map when it first polled this process. */
-  private long firstPolledVersion = Long.MAX_VALUE;
-
   Reconciler(
       Environment environment,
       ReplicationHost replication,
@@ -60,10 +57,6 @@ final class Reconciler {
     reconcilePeriodically();
   }
 
-  void recordPoll(long mapVersion) {
-    firstPolledVersion = Math.min(firstPolledVersion, mapVersion);
-  }
-
   void updateMap(ClusterMap newMap) {
     ClusterMap previousMap = map;
     map = newMap;
@@ -77,12 +70,7 @@ final class Reconciler {
       Assignment assignment = map.getAssignment(shard);
       // A recovered map can be older than the shard's start, and than a move of all its replicas.
       if (assignment.isFounding() && map.getMetadataGeneration() == 0) {
-        // A process that ran before the shard was added cannot have forgotten a replica of it.
-        if (firstPolledVersion < assignment.handoverVersion()) {
-          replication.createNewGroup(shard, assignment.replicas());
-        } else {
-          replication.createGroup(shard, assignment.replicas());
-        }
+        replication.createGroup(shard, assignment.replicas());
       } else {
         replication.joinGroup(shard, assignment.getHosts());
       }

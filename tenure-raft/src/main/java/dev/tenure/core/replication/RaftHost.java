@@ -88,15 +88,6 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
-  public void createNewGroup(int group, List<Address> initialMembers) {
-    boolean isHosted = groups.containsKey(group);
-    createGroup(group, initialMembers);
-    if (!isHosted) {
-      Objects.requireNonNull(groups.get(group)).getRecovery().verifyNewReplica();
-    }
-  }
-
-  @Override
   public void joinGroup(int group, List<Address> peers) {
     hostGroup(group, Membership.UNKNOWN, peers);
   }

@@ -132,14 +132,6 @@ final class Recovery {
     return group.store.isVerified();
   }
 
-  /** Verifies a replica that has never existed before, and so has acknowledged nothing. */
-  void verifyNewReplica() {
-    group.host.incrementCounter("replication.verified_as_new");
-    group.repair.recordLoss(LogPosition.START, Map.of());
-    claimNextEpoch();
-    group.markVerified();
-  }
-
   /** Queries {@code addresses} too, which is how a replica without a membership finds its group. */
   void addContacts(Collection<Address> addresses) {
     if (group.store.isVerified()) {

@@ -49,12 +49,6 @@ public interface ReplicationHost {
   void createGroup(int group, List<Address> initialMembers);
 
   /**
-   * Like {@link #createGroup}, for a caller that knows that no earlier process at this address has
-   * hosted {@code group}. The replica votes at once, so a majority of such founders suffices.
-   */
-  void createNewGroup(int group, List<Address> initialMembers);
-
-  /**
    * Hosts an empty replica of an existing group, unless the group is hosted already: a future
    * member, or a member whose disk was wiped. {@code peers} are the probable members. Messages for
    * a group that is not hosted are dropped.

@@ -15,8 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class GrowthTest {
   @Test
@@ -111,46 +109,6 @@ class GrowthTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     load.verifyAllCommitted(Clusters.FAILOVER_LATENCY);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void addedShardsOpenAlthoughOneOfTheirFirstReplicasIsLost(int lostIndex) {
-    SimulatedCluster cluster = Clusters.startCluster(3);
-    List<Ref<TreeNode>> roots = createRoots(cluster, 30);
-    SimulatedNode lostNode = cluster.getNodes().get(lostIndex);
-    cluster
-        .getNetwork()
-        .holdPackets(packet ->
-            packet.channel() == Channel.REPLICATION
-                && packet.sender().equals(lostNode.getAddress()));
-
-    Clusters.editMap(cluster, new MapEditRequest.AddShards(9));
-    lostNode.crash();
-    waitUntilOpen(cluster, 9);
-    cluster.runUntilSettled();
-
-    assertThat(roots).anyMatch(root -> cluster.findHomeShard(root) >= 6);
-  }
-
-  /** It may have voted and acknowledged entries before, so it must ask the others. */
-  @Test
-  void founderThatRestartsWithAnEmptyDiskDoesNotVoteAtOnce() {
-    SimulatedCluster cluster = Clusters.startCluster(3);
-    SimulatedNode node = cluster.getNodes().getLast();
-    Clusters.editMap(cluster, new MapEditRequest.AddShards(7));
-    cluster.awaitLeader(6);
-    long newCount = node.getCounters().getCounter("replication.verified_as_new").getValue();
-    assertThat(newCount).isEqualTo(1);
-
-    Clusters.restartEmpty(node);
-    cluster.runUntil(() -> node.getReplicaStatus(6) != null, "the node hosts the shard again");
-
-    assertThat(node.getNode().getMap().getAssignment(6).isFounding()).isTrue();
-    assertThat(node.getReplicaStatus(6).isRecovering()).isTrue();
-    waitUntilOpen(cluster, 7);
-    assertThat(node.getCounters().getCounter("replication.verified_as_new").getValue())
-        .isEqualTo(newCount);
   }
 
   @Test
