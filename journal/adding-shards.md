@@ -31,8 +31,11 @@ A quarter of the scenario seeds add shards under their faults.
 
 ## What failed
 - **Founding needs all replicas.** 12 of the first 400 seeds left an added shard without a leader, because a founder was lost or had a damaged log. Declaring the survivors intact, and an automatic forced recovery, were rejected on paper: with the second, a node that is paused
-  just as the order arrives would later supersede a shard with data. A process that the controller polled before the shard existed cannot have forgotten a replica, so it now votes at once.
-  The scenarios' operator still recovered 50 unstarted shards in 1,900 seeds, which inject several faults at once. Those seeds were not examined one by one.
+  just as the order arrives would later supersede a shard with data. **So the limit stays:** such a shard needs `tenure recover`, and the scenarios' operator runs it.
+- **Voting at once lost a write.** In ff4bd826, which was reverted, a founder started as verified if its process had received a poll with a map from before the addition. That proves the age of the poll, not of the process.
+  A node that restarts without its data can get such a poll from a deposed controller, and then a stale map in which the shard is still founding. It then votes with an empty log, although it had acknowledged entries.
+  That case was seen in the design and dismissed as too unlikely. 4,950 seeds and the scripted tests passed, and an independent review reproduced the loss.
+  A sound version needs the addition itself to name the process incarnations that may vote at once. That is not built.
 - **Clients switched at once.** Two thirds of the requests met cold code and empty caches, and 1,446 were refused. The shift now takes 20 s.
 - **The balancer evened out the sizes** of full and empty shards, and broke the cells. It now waits for the redistribution.
 - **Which contexts were placed by hash** is stored nowhere. One in 12 of the students with a single department is beside it by chance, and one in 12 of the sections hashes to its department's shard. The plan decides by class.
@@ -45,9 +48,11 @@ A quarter of the scenario seeds add shards under their faults.
 | switch at once | 1,446 | over 600 ms before the refusals | 50 s for 288,451 contexts |
 | shift over 20 s | 0 | 404 ms | 52 s for the first 268,579 |
 
-The second history passed the checker. [Separate machines](../docs/separate-machines.md) has the rates of larger clusters.
+The second history passed the checker. Its backup restored onto 3 nodes with an equal export.
 
 ## What stands in the way
+- The loss of one founder of an added shard needs an operator, as above.
+- The rate of a cluster that grew from 3 to 40 machines, against one founded on 40, is not part of these measurements.
 - Nodes that join one by one get no cells: in the model, 3 nodes grow to 40 with 66 shards, 145 replica moves, and 5 to 10 peers each.
 - A node fetches an uncached context through the directory, which takes two round trips and loads the founding's shards. It could ask the default shard first, for classes that live there.
 - Keyed calls are coordinated on the founding's shards.
