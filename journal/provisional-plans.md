@@ -40,6 +40,8 @@ With the CPU charged and a cold compiler, the first second had 640 to 910 ms as 
 The loop is then the limit again, so none was kept. The first would also weaken the waiting rule.
 
 ## What stands in the way
+The target is missed. Before this change, with the wider warm-up, one checked run of `steady` on 40 real nodes refused 24,775 of 150,000 requests, including the 5 s of warm-up, and had a p99 of 285 ms. The gain above was measured only in the simulator.
+
 The hot loop's profile is flat after this change:
 
 | part | share |
