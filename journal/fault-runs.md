@@ -75,7 +75,7 @@ could not starve the clients. The history passed the checker, and the slowest an
 refusals. That overload starved the nodes into elections, and most of its refusals did not say `overloaded`. That run predates [congested windows](congested-windows.md). At 3a0bbcf, with 20,000 writes/s
 offered and no other load, the nodes committed 3,740/s, 115 shards changed their term, and a third of the refusals did not say `overloaded`.
 
-Faults on [separate machines](../docs/separate-machines.md#faults) include power losses that discard unsynced writes.
+Faults on [separate machines](../docs/separate-machines.md#four-million-students) include power losses that discard unsynced writes.
 
 ## Overlapping faults
 

@@ -52,3 +52,43 @@ Steps of 12 s, of which the last 7 count. A cell has p50 and p99 in ms, and then
 3. **The hot shard** caused nearly all refusals of `opening` on 40 machines, with 64,000 messages/s at 80,000 requests/s.
 4. **A zone's loss** at 20,000/s refused nothing, and the slowest request took 1.4 s. Some leaders went to an avoided machine. The zone's return refused 575 requests before any leader had moved.
    The test of a starved machine showed nothing, because the chosen machine was avoided already.
+
+## In between: cb8d384d
+It had one connection for each pair of processes, and the first counter shares. These were other machines, with less steal (0.1 to 0.2 on the median one).
+
+- **Nothing was split or spread** in 46 s of `opening` at 60,000 to 180,000/s, so 135,000/s was the most answered. The trigger needed more CPU time than a saturated loop gets there.
+- The next target answered 186,000/s, and all lasting refusals were at the hot department's shard, mostly of reads.
+- Pacing variants alternated every 4 s under even traffic. At 20,000/s, p50 was 15.9 ms with a write budget of 10% and 12.2 without; at 140,000/s, the budget cut refusals from 8,100/s to 3,100.
+- Pinning each loop to a core cut its wait from 26% to 18% at 140,000/s, and p50 from 48 ms to 44, but the I/O thread waited longer. It was not built.
+- At 837792f5, `--loops 3` was no better than two loops: p50 21, 32 and 57 ms at 20,000, 80,000 and 140,000/s, against 15, 29 and 39. One unchecked run each.
+
+## After: 47285dc6
+[The manual](../docs/separate-machines.md) has the three runs, the ladders and the faults. The worst second was 154, 88 and 351 ms, against 265, 400 and 308 before, and a target of 30.
+These were again other machines, so the difference is within what hosts cause. The table is of the quietest run, with a round trip of 2.4 ms (p99 14), a sync of 0.78 ms,
+and steal of 0.56/1.08/1.55. A request's phases are from the first run, which traced 0.5% of the events (p50 17.3 ms, p99 90). The senders were the four of six with the least steal.
+
+| phase | took | limit, and how it is counted | 50% / 90% / last | where the time went, in cores of the median machine | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| start, until ready | 13.0 s | 2 s, estimated | listening 3.8/5.7/10.4 s; ready 12.7/12.9/13.0 s | mostly idle after its own start | all wait for the last process, and for the founding command |
+| warm-up | 49.7 s from the start | 15 s: its 58 CPU seconds on 4 cores | 27.9/34.3/49.7 s | computing 1.5; sending 0.03 | slower machines: the busiest used twice the median's CPU |
+| import | 13.3 s | 2.5 s: its 400 CPU seconds on 160 cores | 13.2/13.5/13.5 s | computing 0.5; sending 0.3; disk 0.03; idle 3.1 | no tail: all wait for the importer |
+| load | 30 s | open loop | mean time at a leader 11.4/13.3/20.5 ms | computing 0.35 (loops 0.24); sending 1.2 (I/O thread 0.24, tunnel 0.32, kernel 0.6); waiting for the disk 0.15; stolen 0.56; idle 1.7 | steal: the last lost 0.9 cores, and was then avoided |
+| typical request | 14.2 ms | 8.0 ms: three round trips and a sync | | 13.0 ms at the leader: prepares and their replication 11.9, own log 0.5, computing 0.2 | |
+| slowest 1% | over 51 ms | 20 ms: one of those round trips at its p99 | | 94 ms at the leader: prepares 79, fetches while planning 12 | waiting for a machine that lost its cores |
+
+The typical request is within twice its limit, and the slowest 1% at 2.6 times in the quietest run.
+
+**Rate.** The most answered of `opening` rose from 121,000/s (the highest step tried) to 221,000/s, because the hot department is now spread and its counter split. At 200,000/s a request costs 491 µs of machine time:
+175 in the loops, 60 in the I/O thread, 77 in the tunnel and about 130 in the rest of the kernel. At that cost the 160 cores would allow 326,000/s.
+
+### What stands in the way
+1. **Steal and waits for cores.** No machine got more than 2.95 of its 4 cores busy. A saturated loop runs 60 to 70% of the time, and waits for a core for 25 to 30%; moving the writes to an I/O thread did not change that, against my guess.
+   Ten machines with a median steal of 0.15 held p99 at 23 ms, and 25 in the worst second, at 20,000/s. No run had dedicated hosts.
+2. **The slowest leader's admission queue.** At 100,000 to 200,000/s the slowest 1% spend 210 to 380 ms in it, while the median loop runs 32 to 44% of the time. Those shards cause nearly all refusals.
+   Leaders are still uneven: 4 on the median machine, and up to 12. There are 2 to 4 elections a second.
+3. **Spreading starts late and is slow.** On 20 and 40 machines, 60,000/s has a worse p99 than 140,000/s, since the hot shard saturates first and the moves then wait in its queue. With 4 million students,
+   805 contexts had moved 7 s after the step, 3,400 after 30 s, and 6,500 after a further 36 s of load. Until then that shard's machine got 22,000 requests/s.
+4. **A second burst of load** on that cluster, after 37 idle seconds, had requests of up to 8 s, and 340,000 refusals in 10 s. The cause was not isolated. The counter's shares were merged and split again during that load.
+5. **A zone's return** refuses requests before any leader moves, in all three tests. Catching up competes with the load; that is a guess.
+
+The three tests used 260 core-hours.
