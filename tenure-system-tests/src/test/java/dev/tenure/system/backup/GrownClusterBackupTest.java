@@ -68,7 +68,7 @@ class GrownClusterBackupTest {
             cluster.findHomeShard(TransferLoad.getAccount(index)) >= SimulatedBackups.SHARD_COUNT);
   }
 
-  private static void addShards(SimulatedCluster cluster) {
+  static void addShards(SimulatedCluster cluster) {
     cluster.await(
         ApplicationJars.createCommandSender(cluster)
             .sendToLeader(

@@ -5,6 +5,7 @@ import dev.tenure.core.backup.BackupFile;
 import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RestoreClient;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.system.deployment.ApplicationJars;
@@ -22,12 +23,20 @@ public final class SimulatedBackups {
   private SimulatedBackups() {}
 
   static SimulatedCluster startCluster(Class<?> application, int nodeCount, long seed) {
+    return startCluster(application, nodeCount, seed, ProtocolOptions.DEFAULT);
+  }
+
+  static SimulatedCluster startCluster(
+      Class<?> application, int nodeCount, long seed, ProtocolOptions options) {
     CodeBundle bundle = CodeBundle.of(ApplicationJars.readClassFiles(application));
     return SimulatedCluster.builder(() -> ApplicationJars.createRunner(bundle))
         .setSeed(seed)
         .setNodeCount(nodeCount)
-        .configureNodes(
-            config -> config.setPlacement(PlacementPolicy.SCATTER).setShardCount(SHARD_COUNT))
+        .configureNodes(config ->
+            config
+                .setPlacement(PlacementPolicy.SCATTER)
+                .setShardCount(SHARD_COUNT)
+                .setProtocolOptions(options))
         .start();
   }
 

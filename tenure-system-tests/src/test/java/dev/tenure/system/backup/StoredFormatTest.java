@@ -144,6 +144,7 @@ class StoredFormatTest {
     Files.writeString(fixture.resolve(STATE_FILE), client.call(ARCHIVE, Archive::describeState));
     StoredMessagesTest.writeFixture(
         fixture, Files.createDirectory(workDirectory.resolve("messages")));
+    StoredGrowthTest.writeFixture(fixture, Files.createDirectory(workDirectory.resolve("growth")));
   }
 
   /** Returns the units of a system context, from the leaders of all shards. */
