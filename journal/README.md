@@ -159,6 +159,21 @@ An entry that is marked as superseded names its successor.
 - [A sudden overload](sudden-overload.md)
 - [A writer at a gate gives up only what is awaited, and the reader gives way](writers-at-gates.md)
 - [Measuring the work on contention and cost](measuring-contention-and-cost.md)
+- [Adding shards online](adding-shards.md)
+- [Counter shares](counter-shares.md)
+- [The example's site, and changed catalogs](example-site-and-changed-catalogs.md)
+- [The first seconds of a step](first-seconds.md)
+- [Hundreds of nodes on one machine](hundreds-of-nodes.md)
+- [An index entry is an ordinary unit on its value's hash shard](indexes.md)
+- [A watch is a read that the client repeats](live-values.md)
+- [A token is signed, and its validity is replicated](named-tokens.md)
+- [A busy participant commits in one phase](one-phase-commit.md)
+- [One connection for each pair of processes, and a budget of writes](packets.md)
+- [Running a handed-down event once](provisional-plans.md)
+- [Validating reachable methods, not whole libraries](reachable-methods.md)
+- [What an event still costs, and why it did not halve](what-an-event-still-costs.md)
+- [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
+- [Where the time goes on separate machines](where-the-time-goes.md)
 
 ## Bugs
 
@@ -384,7 +399,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Events that waited for a shard that they did not need](bugs/events-that-waited-for-unneeded-shards.md)
 - [Exclusive events at a stale or unavailable dominator](bugs/exclusive-events-at-a-stale-dominator.md)
 - [Follow-ups that never ended far from their targets](bugs/follow-ups-far-from-their-targets.md)
-- [General-purpose libraries do not load (open)](bugs/bundled-libraries-are-refused.md)
+- [General-purpose libraries do not load](bugs/bundled-libraries-are-refused.md)
 - [Grants that no leader could recover](bugs/grants-that-cannot-be-recovered.md)
 - [HTTP answers late under faults, or on a joining node](bugs/http-answers-late-or-undocumented.md)
 - [HTTP rejected an object whose computed set equalled the input](bugs/http-rejects-equal-computed-set.md)
@@ -480,3 +495,5 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Three changes of box and string constants need no confirmation](bugs/some-box-constants-stay-unchecked.md) (partly superseded)
 - [A shard that had recovered was refused as unreachable, without a query](bugs/recovered-shard-is-refused-without-a-query.md)
 - [An HTTP rejection lacked its exception after a deployment](bugs/rejection-without-its-exception.md)
+- [An answer to an earlier process made every shard lag for ever](bugs/answer-to-an-earlier-process-stalls-a-shard.md)
+- [A founder of an added shard voted with an empty log](bugs/founder-votes-with-an-empty-log.md)

@@ -18,7 +18,7 @@ The key has a 128-bit digest of the value's text, so the length of a value does 
 ## Many look-ups in one event
 An independent test ran `if (findContexts(...).isEmpty()) new Person(...)` in a loop: 0.36 s for 100 values, and refused at the deadline for 1,000. It had two quadratic causes. Each look-up reread every changed field,
 and each cache miss repeated the run. Removing the first alone did not help. Now a look-up that misses guesses that nothing matches, and the code goes on, but the run is discarded, so one batch fetches for all.
-Code that throws on an empty result still needs a run for each remote value.
+A run guesses at most 1,024 times, since a loop that ends only at a match ran to its step limit. Code that throws on an empty result still needs a run for each remote value.
 
 ## Deployments
 An index is right only if every event since its build has maintained it. So it has an *epoch*, the number of the version that added it, which is part of each key and of the version's history.

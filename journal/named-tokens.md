@@ -25,3 +25,7 @@ None was timed against another; the choice is by what each needs.
 ## What is weaker than it could be
 The audit log is an ordinary log: a crash loses its last lines. Publishing each line would commit it with the event, but adds a participant to every event, and a refusal cannot publish.
 Idempotency keys are not scoped by token, since the client computes a key's shard and id.
+
+## Cost
+At 87fd6c1e, 40 nodes at 20,000/s, a named token raised p99 from 10.3 to 17.8 ms, and CPU from 712 to 1,073 µs a request. That was one unchecked run of a few seconds, partly on cold code.
+Each audit line woke the log's thread and compiled three regular expressions. b69d2160 removes both; its gain is not measured.
