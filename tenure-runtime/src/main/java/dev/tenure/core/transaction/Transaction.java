@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * transaction.
  */
 public final class Transaction implements AutoCloseable {
+  /** Bounds the guesses of a run, since a loop may end only at a unit that a guess omits. */
+  private static final int MAX_DEFERRED_MISSES = 1024;
+
   /** The most contexts, units and key ranges that an event with guards may access. */
   public static final int MAX_UNITS = 500_000;
 
@@ -67,7 +70,7 @@ public final class Transaction implements AutoCloseable {
   private @Nullable List<ContextKey> prefetchHints;
   private @Nullable List<CounterShares> splitCounters;
   private boolean readsAllShares;
-  private boolean hasDeferredMiss;
+  private int deferredMissCount;
 
   /** Null once the transaction is closed, when another run may be using it. */
   private @Nullable RunMemory memory;
@@ -238,13 +241,12 @@ public final class Transaction implements AutoCloseable {
           .scanUnits(units.getShard(), units.getKey(), from, to, /* isDescending= */ false, limit);
       return false;
     } catch (CacheMissException _) {
-      hasDeferredMiss = true;
-      return true;
+      return ++deferredMissCount <= MAX_DEFERRED_MISSES;
     }
   }
 
   public boolean hasDeferredMiss() {
-    return hasDeferredMiss;
+    return deferredMissCount > 0;
   }
 
   /** Applies {@code action} to every item even if some miss, so that one batch fetches for all. */
