@@ -4,6 +4,7 @@ import json
 import subprocess
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -53,7 +54,8 @@ class Machine:
 
     def measure_usage(self, start_time: float, end_time: float, interface: str) -> Usage | None:
         samples = [s for s in self.samples if start_time - 0.5 <= s["time"] <= end_time + 0.5 and "process" in s]
-        if len(samples) < 2:
+        # A restart resets the counters.
+        if len(samples) < 2 or any(a["process"]["ticks"] > b["process"]["ticks"] for a, b in pairwise(samples)):
             return None
         first, last = samples[0], samples[-1]
         seconds = last["time"] - first["time"]

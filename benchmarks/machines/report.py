@@ -39,7 +39,7 @@ def report_phases(controller: Machine, servers: dict[int, Machine], interface: s
         print(f"{name}: {end_time - start_time:.1f} s")
         report_usage(measure_machines(servers, start_time, end_time, interface), "servers")
     if "found" in phases:
-        start_time = phases["found"][0]
+        start_time = min(time for machine in servers.values() for time in machine.state["node_start_times"])
         report_times("answers HTTP", start_time, lambda _, sample: True)
         report_times("ready", start_time, lambda _, sample: sample["metrics"].get("node_ready"))
         report_times("warm", start_time, lambda _, s: s["metrics"].get("warm_up_remaining_events") == 0)
