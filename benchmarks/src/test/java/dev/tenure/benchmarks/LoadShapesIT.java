@@ -33,6 +33,7 @@ class LoadShapesIT {
             .run();
 
     assertThat(output).containsPattern("saturation: answered=[1-9][0-9]*/s");
+    assertThat(output).containsPattern("cores: idle=[0-9.]+ steal=[0-9.]+ .* busiest_loop=[0-9.]+");
     assertThat(output).containsPattern("report at 2 s, after [0-9.]+ s: 400 students");
     assertThat(output).endsWith("check=passed");
   }

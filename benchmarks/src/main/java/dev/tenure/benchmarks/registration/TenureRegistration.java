@@ -2,6 +2,7 @@ package dev.tenure.benchmarks.registration;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tenure.benchmarks.attribution.CoreUsage;
 import dev.tenure.benchmarks.attribution.Profiler;
 import dev.tenure.benchmarks.harness.Measurement;
 import dev.tenure.benchmarks.harness.RunClock;
@@ -20,12 +21,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The registration example on Tenure, driven through {@code bin/registration}. */
 final class TenureRegistration implements RegistrationSystem {
   private static final String JAVA_OPTIONS_VARIABLE = "REGISTRATION_JAVA_OPTIONS";
+
+  /** The start of the line that the load generator prints in each second of a run. */
+  private static final Pattern PROGRESS_LINE = Pattern.compile(" *-?\\d+ \\[");
 
   private final TenureCluster cluster;
   private final Path executable;
@@ -80,7 +85,11 @@ final class TenureRegistration implements RegistrationSystem {
                   JAVA_OPTIONS_VARIABLE + "=" + inherited + " " + profiler.getLoadGeneratorOption())
               .withArguments(replay.command().toArray());
     }
-    runReplay(replay, phase.disruption(), profiler);
+    List<String> report = new ArrayList<>();
+    try (CoreUsage coreUsage = new CoreUsage(cluster.readProcessIds())) {
+      runReplay(replay, phase.disruption(), profiler, coreUsage);
+      report.addAll(coreUsage.createReport());
+    }
     Map<String, Long> changes = cluster.fetchChanges(initialCounters);
     Map<String, Object> details = new TreeMap<>(setupDetails);
     details.putAll(cluster.describeUsage(changes));
@@ -88,7 +97,6 @@ final class TenureRegistration implements RegistrationSystem {
     details.put("operations", JsonMapper.shared().readTree(summaryFile).required("operations"));
     HistoryFile history = new HistoryFile(historyFile);
     Summary summary = Summary.of(history);
-    List<String> report = new ArrayList<>();
     if (profiler != null) {
       profiler.stopRecordings();
       report.addAll(profiler.createReport(history, summary));
@@ -137,7 +145,10 @@ final class TenureRegistration implements RegistrationSystem {
 
   /** Starts the sampling and the disruption on the clock that the replay announces. */
   private void runReplay(
-      Subprocess replay, @Nullable Disruption disruption, @Nullable Profiler profiler)
+      Subprocess replay,
+      @Nullable Disruption disruption,
+      @Nullable Profiler profiler,
+      CoreUsage coreUsage)
       throws IOException {
     CompletableFuture<RunClock> clock = new CompletableFuture<>();
     CompletableFuture<Void> completion =
@@ -146,6 +157,9 @@ final class TenureRegistration implements RegistrationSystem {
             : clock.thenAcceptAsync(started -> applyDisruption(disruption, started));
     replay.runWithPid((pid, line) -> {
       System.err.println(line);
+      if (PROGRESS_LINE.matcher(line).lookingAt()) {
+        coreUsage.recordSample();
+      }
       RunClock.parseLine(line)
           .ifPresent(started -> {
             clock.complete(started);
