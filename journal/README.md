@@ -174,6 +174,7 @@ An entry that is marked as superseded names its successor.
 - [What an event still costs, and why it did not halve](what-an-event-still-costs.md)
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
 - [Where the time goes on separate machines](where-the-time-goes.md)
+- [Ten times the data](ten-times-the-data.md)
 
 ## Bugs
 

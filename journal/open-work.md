@@ -84,6 +84,7 @@ Rolling upgrades are not started. Every build calls itself `0.1.0-SNAPSHOT`, so 
 - The docs have grown with each feature; half their size is not reached. `faults.md` has figures of commits before 174a0edb.
 - The module for values and schemas, and the single fault injector, are not started. Most known issues lack a test that is expected to fail.
 - The older regression script for histories needs its `Outcome.Refused` pattern ported, and its checker rejects the documented `decoding_error` and a refused key that later commits. No script was rerun on format 7.
+- An independent test of 15.2 million requests and 132 faults, 2.6 million of them on e8de90f3, found no loss. It had no partitions, TLS, power loss, five replicas or `recover`, and ten of its 17 runs had lowered triggers.
 - No review has covered provisional plans together with shares or added shards, except by random seeds.
 - The only real-process scenario that catches a local read without a confirmed term is not in the repository; [a trial](format-6-trial.md) describes it.
 - `ContextUnits`, `Transaction`, `Attempt`, `Event`, `ShardClient` and `ClusterRouter` are over 500 lines. CI takes about 20 minutes.

@@ -11,7 +11,7 @@ import java.util.List;
 public class Stock {
   static final int LIMIT = 1_000;
 
-  @Id private final String id;
+  @Id final String id;
   private final List<Buyer> buyers = new ArrayList<>();
   private int sold;
 
@@ -37,7 +37,7 @@ public class Stock {
 
   @Context
   public static class Buyer {
-    @Id private final String id;
+    @Id final String id;
 
     @Indexed(unique = true)
     final String email;
