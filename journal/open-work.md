@@ -31,13 +31,14 @@ Next: a longer deadline for a read that holds no access; the anchor's queue as o
 
 | measure | state | target |
 | --- | --- | --- |
-| Saturation of `opening`, 3 nodes | 136,000 to 152,000/s, at 144 to 148 µs; it was 107,000 to 121,000 | 200,000/s sustained, 110 µs |
+| Sustained on 3 nodes, checked, 10 s | 120,000/s with a p99 of 30 ms; Tarantool has 76 ms | twice Tarantool |
+| Saturation of `opening`, 3 nodes, checked | 131,000/s at 176 µs, against 120,000 at 206 for 3d38228b on the same host. Other hosts gave up to 152,000 | 200,000/s sustained, 110 µs |
 | 80% on one department, with [shares](counter-shares.md) | 94% of even traffic, in a draft | 80%: met, once it has spread |
-| 80% reads | about 283,000/s | 400,000/s |
-| 20,000/s on 40 nodes | worst second 11.7 ms, 712 µs; on 16 cores p99 16 to 18 ms | 10 ms, 550 µs; 15 ms |
+| 80% reads | 264,000/s at 3d38228b; about 283,000 in a draft, on another host | 400,000/s |
+| 20,000/s on 40 nodes | worst second 13 to 15 ms, 767 µs after the warm-up; on 16 cores p99 16 to 18 ms | 10 ms, 550 µs; 15 ms |
 | [A step from idle](first-seconds.md) to 100,000/s | none refused; p99 108, 31 and 22 ms by second | |
 
-[Shared connections](packets.md), [one-phase commits](one-phase-commit.md) and the compiler's limits gave the gain. [What an event still costs](what-an-event-still-costs.md) has the ceilings and what stands in the way.
+[Shared connections](packets.md), [one-phase commits](one-phase-commit.md) and the compiler's limits saved 11 to 15% of the CPU, and raised the rate by only 1 to 9%. No figure has three runs of 30 s. [What an event still costs](what-an-event-still-costs.md) has the ceilings and what stands in the way.
 
 - **The worst gap: spreading under overload refuses requests for 2 to 5 s,** 148,000 in a step to 100,000/s with 80% on one department. A step of plain `opening` to 130,000/s spread needlessly, and refused 43,892 before a37e0987.
   Two unmeasured guesses: requests that are queued at the old home then run remotely on the saturated loop, and the first split runs uncompiled code.

@@ -4,6 +4,8 @@ The targets were 110 µs for an event at saturation, 15 µs of it on the hot lea
 The best run on 3 nodes of 10 loops gave 152,000/s at 144 µs, from 107,000 to 121,000/s at 175 to 206. That includes shared connections, which removed about 20 µs of the kernel's time,
 and [one-phase commits](one-phase-commit.md). It was one unchecked closed loop on 32 virtual cores. Its busiest loop ran 89%, which by calculation is about 18 µs for each event of the hot department.
 
+Those runs were on different hosts. [On one host](where-the-time-goes-on-one-machine.md), CPU fell by 11 to 15%, and the rate rose by 1 to 9%.
+
 ## The rig
 `scripts/compare-cost` runs three real nodes of five loops in one thread, at a simulated 75,000/s, with Raft, followers and snapshots, but no sockets, files or check of the history.
 Each build is a process, and their threads rotate over four cores every 50 ms, so JVM options can be compared too. An event costs 58 to 83 µs there, depending on the machine's other load, which was 20 to 90.
