@@ -24,8 +24,9 @@ class ArchitectureTest {
       List.of(
           Set.of("codec"),
           Set.of("environment", "refusal", "unit"),
-          Set.of("escrow", "log", "map", "request", "run", "topic", "value", "watch"),
+          Set.of("escrow", "log", "map", "run", "topic", "value", "watch"),
           Set.of("replication", "schema"),
+          Set.of("request"),
           Set.of("hook", "listing", "placement", "store"),
           Set.of("access", "cache", "partition", "routing", "transaction"),
           Set.of("flow"),

@@ -18,7 +18,6 @@ import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
-import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.transaction.CounterProfiles;
@@ -82,7 +81,7 @@ final class EventRun implements RunHandler {
     this.table = new ContextTable(catalog, transaction, scope, input, isStrict);
     this.outbox = new Outbox(table, input);
     this.services = new EventServices(table, outbox, input);
-    this.caller = table.isClientInput() ? CallerStamp.readCaller(input.payload()) : Caller.ADMIN;
+    this.caller = table.isClientInput() ? Caller.ofPayload(input.payload()) : Caller.ADMIN;
   }
 
   /**

@@ -4,8 +4,8 @@ import dev.tenure.MethodReference;
 import dev.tenure.Ref;
 import dev.tenure.Timer;
 import dev.tenure.core.listing.IndexQuery;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.run.EventInput;
-import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
@@ -90,7 +90,7 @@ final class EventServices implements EventRuntime {
   @Override
   public Optional<String> findCallerName() {
     return table.isClientInput()
-        ? Optional.of(CallerStamp.readCaller(input.payload()).name())
+        ? Optional.of(Caller.ofPayload(input.payload()).name())
         : Optional.empty();
   }
 

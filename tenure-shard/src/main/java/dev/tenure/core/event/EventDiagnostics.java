@@ -8,6 +8,7 @@ import dev.tenure.core.environment.EventLog;
 import dev.tenure.core.environment.LogLine;
 import dev.tenure.core.environment.MethodMetrics;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -69,7 +70,7 @@ public final class EventDiagnostics {
     Refusal refusal = outcome.findRefusal();
     if (refusal != null && refusal.getCode() == RefusalCode.FORBIDDEN) {
       log.writeLimitedLine(
-          CallerStamp.readCaller(request.payload()).getTokenName(),
+          Caller.ofPayload(request.payload()).getTokenName(),
           AUDIT_LOGGER_NAME,
           leader.getNowNs(),
           () -> createAuditLine(Level.WARN, request, refusal.reason()));
@@ -81,7 +82,7 @@ public final class EventDiagnostics {
               request,
               outcome.status().name().toLowerCase(Locale.ROOT)
                   + " for the token "
-                  + CallerStamp.readCaller(request.payload()).getTokenName()));
+                  + Caller.ofPayload(request.payload()).getTokenName()));
     }
   }
 

@@ -3,9 +3,9 @@ package dev.tenure.core.event;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.refusal.Refusal;
-import dev.tenure.core.request.KeyFingerprints;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.schema.KeyFingerprints;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,6 +5,8 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.schema.CallerNames;
+import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.unit.UnitKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -30,11 +32,10 @@ public record Caller(String name, String id, List<String> roles, boolean isReadO
   public static final String SUBSCRIBER_ROLE = "subscriber";
 
   private static final int MAX_ROLE_COUNT = 16;
-  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,31}");
   private static final Pattern DESCRIPTOR =
       Pattern.compile(
           "%1$s\\.[0-9a-f]{1,8}\\.(%1$s(\\+%1$s){0,%2$d})?\\.r[ow]"
-              .formatted(NAME, MAX_ROLE_COUNT - 1));
+              .formatted(CallerNames.PATTERN, MAX_ROLE_COUNT - 1));
 
   /** The start of the keys of the stored callers. */
   @SuppressWarnings("MutablePublicArray")
@@ -42,8 +43,8 @@ public record Caller(String name, String id, List<String> roles, boolean isReadO
 
   /** Throws {@link IllegalArgumentException} if {@code name} or a role is invalid. */
   public static Caller createNamed(String name, int id, List<String> roles, boolean isReadOnly) {
-    requireValidName(name);
-    roles.forEach(Caller::requireValidName);
+    CallerNames.requireValidName(name);
+    roles.forEach(CallerNames::requireValidName);
     if (name.equals(SHARED.name) || name.equals(ADMIN.name)) {
       throw new IllegalArgumentException("the name " + name + " belongs to " + name + ".token");
     } else if (roles.size() > MAX_ROLE_COUNT) {
@@ -54,14 +55,9 @@ public record Caller(String name, String id, List<String> roles, boolean isReadO
         name, "%08x".formatted(id), roles.stream().distinct().sorted().toList(), isReadOnly);
   }
 
-  /** Throws {@link IllegalArgumentException} unless {@code name} can be that of a role or token. */
-  public static void requireValidName(String name) {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "expected a letter and at most 31 further letters, digits, '_' or '-', got '"
-              + name
-              + "'");
-    }
+  /** Returns the caller in the {@link CallerStamp} of {@code payload}, or {@link #SHARED}. */
+  public static Caller ofPayload(byte[] payload) {
+    return CallerStamp.isStamped(payload) ? parse(CallerStamp.readDescriptor(payload)) : SHARED;
   }
 
   public static boolean isDescriptor(String text) {

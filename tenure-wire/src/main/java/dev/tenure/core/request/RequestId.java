@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.schema.KeyFingerprints;
 import java.util.HexFormat;
 import java.util.UUID;
 

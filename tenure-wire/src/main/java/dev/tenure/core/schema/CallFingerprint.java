@@ -3,7 +3,6 @@ package dev.tenure.core.schema;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
-import dev.tenure.core.request.KeyFingerprints;
 import dev.tenure.core.unit.Digests;
 import dev.tenure.core.value.CanonicalValues;
 

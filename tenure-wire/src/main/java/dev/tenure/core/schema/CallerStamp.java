@@ -2,12 +2,11 @@ package dev.tenure.core.schema;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
-import dev.tenure.core.request.Caller;
 
 /**
- * The authenticated {@link Caller} in a payload, between its {@link VersionPin} and its invocation.
- * The shard that receives a request adds it, so it accompanies the event to any coordinator. A
- * payload without one is that of {@link Caller#SHARED}.
+ * The authenticated caller in a payload, between its {@link VersionPin} and its invocation. The
+ * shard that receives a request adds it, so it accompanies the event to any coordinator. A payload
+ * without one is that of the shared client token.
  */
 public final class CallerStamp {
   /** No invocation and no variable-length integer starts with these bytes. */
@@ -36,13 +35,11 @@ public final class CallerStamp {
         .toByteArray();
   }
 
-  public static Caller readCaller(byte[] payload) {
-    if (!isStamped(payload)) {
-      return Caller.SHARED;
-    }
+  /** Returns the caller's descriptor. {@link #isStamped} must hold for {@code payload}. */
+  public static String readDescriptor(byte[] payload) {
     ByteReader reader = VersionPin.skipPin(payload);
     reader.skipBytes(MARKER.length);
-    return Caller.parse(reader.readString());
+    return reader.readString();
   }
 
   /** Moves {@code reader}, which is just behind the pin of {@code payload}, to the invocation. */

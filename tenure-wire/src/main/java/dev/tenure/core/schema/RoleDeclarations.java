@@ -1,7 +1,6 @@
 package dev.tenure.core.schema;
 
 import dev.tenure.RolesAllowed;
-import dev.tenure.core.request.Caller;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ final class RoleDeclarations {
     }
     for (AnnotatedElement element : elements) {
       try {
-        findRoles(element).orElse(Set.of()).forEach(Caller::requireValidName);
+        findRoles(element).orElse(Set.of()).forEach(CallerNames::requireValidName);
       } catch (IllegalArgumentException e) {
         problems.add(type.getSimpleName() + ": invalid role in @RolesAllowed: " + e.getMessage());
       }

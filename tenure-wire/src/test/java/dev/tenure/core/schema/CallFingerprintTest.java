@@ -2,7 +2,6 @@ package dev.tenure.core.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.core.request.KeyFingerprints;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.unit.ContextKey;
 import java.util.UUID;

@@ -1,4 +1,4 @@
-package dev.tenure.core.request;
+package dev.tenure.core.schema;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
@@ -22,7 +22,7 @@ public record KeyFingerprints(
   public static final int BYTES = 4 * Long.BYTES;
 
   /** Matches every call. It is that of a request without a key, and of any in format 1. */
-  static final KeyFingerprints NONE = new KeyFingerprints(0, 0, 0, 0);
+  public static final KeyFingerprints NONE = new KeyFingerprints(0, 0, 0, 0);
 
   private static final int SHORT_HASH_BITS = 24;
   private static final int SHORT_HASH_MASK = (1 << SHORT_HASH_BITS) - 1;
@@ -67,7 +67,7 @@ public record KeyFingerprints(
     return callHash == other.callHash || (sourceHash != 0 && sourceHash == other.sourceHash);
   }
 
-  boolean matchesResultType(KeyFingerprints other) {
+  public boolean matchesResultType(KeyFingerprints other) {
     if (isAbsent() || other.isAbsent()) {
       return true;
     } else if (callHash == 0 || other.callHash == 0) {
