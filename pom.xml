@@ -12,6 +12,7 @@
 
   <modules>
     <module>tenure-api</module>
+    <module>tenure-value</module>
     <module>tenure-wire</module>
     <module>tenure-raft</module>
     <module>tenure-storage</module>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>dev.tenure</groupId>
         <artifactId>tenure-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-value</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -75,6 +75,7 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
+                <include>dev.tenure:tenure-value</include>
                 <include>dev.tenure:tenure-wire</include>
                 <include>dev.tenure:tenure-raft</include>
                 <include>dev.tenure:tenure-storage</include>

@@ -100,6 +100,7 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
+                <include>dev.tenure:tenure-value</include>
                 <include>dev.tenure:tenure-wire</include>
                 <include>io.netty</include>
                 <include>dev.tenure:tenure-transport</include>

@@ -38,6 +38,7 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
+                <include>dev.tenure:tenure-value</include>
                 <include>dev.tenure:tenure-wire</include>
                 <include>dev.tenure:tenure-raft</include>
               </includes>

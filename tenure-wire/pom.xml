@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>tenure-wire</artifactId>
-  <description>Ids, values, messages, the cluster map and the client protocol: all that a client needs.</description>
+  <description>Messages, the cluster map and the client protocol.</description>
 
   <properties>
     <maven.compiler.release>${client.java.release}</maven.compiler.release>
@@ -20,11 +20,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>
-      <artifactId>tenure-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.ow2.asm</groupId>
-      <artifactId>asm-tree</artifactId>
+      <artifactId>tenure-value</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -46,6 +42,7 @@
             <bannedDependencies>
               <includes>
                 <include>dev.tenure:tenure-api</include>
+                <include>dev.tenure:tenure-value</include>
               </includes>
             </bannedDependencies>
           </rules>
