@@ -8,6 +8,8 @@ import dev.tenure.core.deployment.VersionedRunner;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.environment.Tracer;
+import dev.tenure.core.environment.Workers;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.Node;
@@ -28,9 +30,13 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Wires the {@link Node} of one event loop to real sockets, files and threads. */
 final class LoopServer {
+  private static final Logger LOG = LoggerFactory.getLogger(LoopServer.class);
+
   /** What the loops of a process are created from. */
   record SharedParts(
       NodeConfig config,
@@ -49,6 +55,7 @@ final class LoopServer {
   private final @Nullable FaultInjection faults;
   private final Node node;
   private volatile boolean isRecovering = true;
+  private int directoryVersion = ClusterVersion.OLDEST;
 
   LoopServer(LoopStorage storage, SharedParts shared, Consumer<Throwable> failureHandler)
       throws IOException {
@@ -56,7 +63,7 @@ final class LoopServer {
     loop = storage.loop();
     runner = storage.address().loop() == 0 ? shared.runner() : shared.runner().createSibling();
     FileDisk disk = storage.disk();
-    disk.getDirectory().upgradeFormat();
+    disk.getDirectory().upgradeFormat(ClusterVersion.OLDEST);
     network =
         shared
             .mesh()
@@ -119,6 +126,8 @@ final class LoopServer {
 
   private void startServices(Environment environment) {
     node.getRouter().addMapListener(network::updateMap);
+    node.getRouter()
+        .addMapListener(map -> upgradeDirectory(map.activeVersion(), environment.workers()));
     InspectionCommands.registerCommands(loop, node, runner);
     DeploymentService.start(environment, node, runner);
     ApplicationDownload.registerCommand(node);
@@ -126,6 +135,24 @@ final class LoopServer {
         .registerCommand(ContextMoveRequest.PARSE_COMMAND, this::parseContextName);
     node.getAdminRegistry()
         .registerCommand(ContextMoveRequest.DESCRIBE_COMMAND, this::describeContexts);
+  }
+
+  /** A failure is harmless, since an earlier build cannot read the stored map either. */
+  private void upgradeDirectory(int version, Workers workers) {
+    if (version > directoryVersion) {
+      directoryVersion = version;
+      workers.submitUrgent(
+          () -> {
+            try {
+              storage.disk().getDirectory().upgradeFormat(version);
+            } catch (IOException failure) {
+              LOG.warn(
+                  "Cannot mark the data directory as format-{}: {}", version, failure.toString());
+            }
+            return version;
+          },
+          _ -> {});
+    }
   }
 
   private void preconnectToMembers() {

@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Counters.Counter;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class ConnectionPool implements WritePacer.Host {
   private final Counter connectionErrors;
 
   private long clusterId = ClusterMap.NO_CLUSTER;
+  private int activeVersion = ClusterVersion.OLDEST;
   private byte[] readBuffer = new byte[0];
   private long nextErrorLogNs;
 
@@ -121,12 +123,20 @@ final class ConnectionPool implements WritePacer.Host {
   void setClusterId(long newClusterId) {
     if (clusterId != newClusterId) {
       clusterId = newClusterId;
-      connector.closeConnectionsOutsideCluster(clusterId);
+      connector.closeInvalidConnections(handshake -> handshake.isValidInCluster(newClusterId));
+    }
+  }
+
+  /** Refuses nodes and administrators whose build is older than {@code version}, from now on. */
+  void raiseActiveVersion(int version) {
+    if (version > activeVersion) {
+      activeVersion = version;
+      connector.closeInvalidConnections(handshake -> handshake.isValidInVersion(version));
     }
   }
 
   Handshake createHandshake() {
-    return new Handshake(credentials, localAddress, mesh.getLoopCount(), clusterId);
+    return new Handshake(credentials, localAddress, mesh.getLoopCount(), clusterId, activeVersion);
   }
 
   /** Returns the array in which all connections decode their input. */

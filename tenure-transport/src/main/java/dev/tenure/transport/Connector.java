@@ -32,6 +32,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,10 +154,10 @@ final class Connector {
     }
   }
 
-  /** Closes the connections whose handshake preceded {@code clusterId}, and could not check it. */
-  void closeConnectionsOutsideCluster(long clusterId) {
+  /** Closes the connections whose handshake began too early to make the check {@code isValid}. */
+  void closeInvalidConnections(Predicate<Handshake> isValid) {
     List.copyOf(connections).stream()
-        .filter(connection -> !connection.getHandshake().isValidInCluster(clusterId))
+        .filter(connection -> !isValid.test(connection.getHandshake()))
         .forEach(Connection::close);
   }
 

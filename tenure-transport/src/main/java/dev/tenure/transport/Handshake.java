@@ -5,7 +5,10 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.request.Caller;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -32,10 +35,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client or administrator that knows its cluster's id connects to no node of another cluster,
  * so its requests need not repeat the id. Nodes compare ids in their messages instead.
+ *
+ * <p>Each nonce starts with {@link #VERSION_MARKER} and the sender's {@link ClusterVersion#LATEST},
+ * as TLS 1.3 marks its random value. Version 7 takes those for random bytes, and sends no marker.
+ * Each end refuses the other if that is older than it requires, so they have a version in common.
  */
 final class Handshake {
   static final int MAGIC = 0x54454E55;
+
+  /** The version that last changed the layout of these frames. */
   static final int WIRE_VERSION = 7;
+
+  static final String VERSION_MARKER = "tenure";
 
   private static final int NONCE_BYTES = 16;
   private static final int SIGNATURE_BYTES = 32;
@@ -59,6 +70,7 @@ final class Handshake {
   private final Address localAddress;
   private final int localLoopCount;
   private final long localClusterId;
+  private final int activeVersion;
   private final ByteWriter transcript = new ByteWriter();
   private State state = State.EXPECTING_HELLO;
   private Role initiatorRole;
@@ -67,10 +79,16 @@ final class Handshake {
   private Address remoteAddress;
   private int remoteLoopCount = 1;
   private long remoteClusterId = ClusterMap.NO_CLUSTER;
+  private int remoteVersion = WIRE_VERSION;
 
   /** Creates the acceptor's end, unless {@link #createHello} is called next. */
   Handshake(
-      Credentials credentials, Address localAddress, int localLoopCount, long localClusterId) {
+      Credentials credentials,
+      Address localAddress,
+      int localLoopCount,
+      long localClusterId,
+      int activeVersion) {
+    this.activeVersion = activeVersion;
     this.localLoopCount = localLoopCount;
     this.localClusterId = localClusterId;
     this.credentials = credentials;
@@ -107,6 +125,11 @@ final class Handshake {
   /** Returns whether the connection may stay open once this end has learned {@code clusterId}. */
   boolean isValidInCluster(long clusterId) {
     return remoteClusterId == clusterId || (isComplete() && initiatorRole == Role.NODE);
+  }
+
+  /** Returns whether the connection may stay open once {@code newActiveVersion} is active. */
+  boolean isValidInVersion(int newActiveVersion) {
+    return remoteVersion >= getRequiredVersion(newActiveVersion);
   }
 
   byte[] createHello(Address destination) {
@@ -151,6 +174,9 @@ final class Handshake {
     remoteLoopCount = readLoopCount(hello, remoteRole);
     remoteClusterId = hello.readLong();
     byte[] nonce = hello.readRaw(NONCE_BYTES);
+    verifyVersion(
+        nonce,
+        remoteRole == Role.NODE ? "node " + remoteAddress : "the " + remoteRole + " connection");
     if (hello.hasRemaining()) {
       if (initiatorRole != Role.CLIENT) {
         throw new MalformedDataException("the " + initiatorRole + " role has no named token");
@@ -173,8 +199,10 @@ final class Handshake {
     remoteLoopCount = readLoopCount(challenge, Role.NODE);
     transcript.writeByte(remoteLoopCount);
     remoteClusterId = challenge.readLong();
-    transcript.writeLong(remoteClusterId).writeRaw(challenge.readRaw(NONCE_BYTES));
+    byte[] nonce = challenge.readRaw(NONCE_BYTES);
+    transcript.writeLong(remoteClusterId).writeRaw(nonce);
     verifySignature(challenge, Signer.ACCEPTOR);
+    verifyVersion(nonce, "node " + acceptor);
     if (!acceptor.equals(remoteAddress)) {
       throw new HandshakeException(
           "the node at " + remoteAddress + " has the address " + acceptor + "; use that spelling");
@@ -191,6 +219,21 @@ final class Handshake {
     }
     state = State.COMPLETE;
     return signTranscript(Signer.INITIATOR);
+  }
+
+  private void verifyVersion(byte[] nonce, String remoteName) {
+    if (new String(nonce, StandardCharsets.ISO_8859_1).startsWith(VERSION_MARKER)) {
+      remoteVersion = Byte.toUnsignedInt(nonce[VERSION_MARKER.length()]);
+    }
+    if (!isValidInVersion(activeVersion)) {
+      throw new HandshakeException(
+          "%s has a build of version %d, and the cluster requires version %d; install a newer build"
+              .formatted(remoteName, remoteVersion, getRequiredVersion(activeVersion)));
+    }
+  }
+
+  private int getRequiredVersion(int clusterVersion) {
+    return initiatorRole == Role.CLIENT ? ClusterVersion.OLDEST : clusterVersion;
   }
 
   private static int readLoopCount(ByteReader frame, Role role) {
@@ -245,6 +288,9 @@ final class Handshake {
   private static byte[] createNonce() {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
+    ByteBuffer.wrap(nonce)
+        .put(VERSION_MARKER.getBytes(StandardCharsets.ISO_8859_1))
+        .put((byte) ClusterVersion.LATEST);
     return nonce;
   }
 }

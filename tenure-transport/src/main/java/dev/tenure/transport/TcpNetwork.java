@@ -121,15 +121,19 @@ public final class TcpNetwork implements Network {
 
   /**
    * Sets the listener that receives, on the loop, the node and the reason whenever a handshake
-   * fails over credentials, certificates, the cluster id or the wire version.
+   * fails over credentials, certificates, the cluster id or versions.
    */
   public void setRejectionListener(BiConsumer<Address, String> listener) {
     rejectionListener = listener;
   }
 
-  /** Adopts the cluster id and the members' IP addresses. Must be called on the loop. */
+  /**
+   * Adopts the cluster id, the active version and the members' IP addresses. Must be called on the
+   * loop.
+   */
   public void updateMap(ClusterMap map) {
     setClusterId(map.clusterId());
+    outbox.postTask(() -> pool.raiseActiveVersion(map.activeVersion()));
     outbox.postTask(() -> pool.getConnector().setReportedIpAddresses(map.members()));
   }
 

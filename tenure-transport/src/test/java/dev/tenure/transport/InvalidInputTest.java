@@ -11,6 +11,7 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.request.Request;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -57,7 +58,12 @@ class InvalidInputTest {
       socket.setTcpNoDelay(true);
       input = new DataInputStream(socket.getInputStream());
       handshake =
-          new Handshake(Credentials.load(tokens, role), destination, 1, ClusterMap.NO_CLUSTER);
+          new Handshake(
+              Credentials.load(tokens, role),
+              destination,
+              1,
+              ClusterMap.NO_CLUSTER,
+              ClusterVersion.OLDEST);
     }
 
     byte[] createHelloFrame() {

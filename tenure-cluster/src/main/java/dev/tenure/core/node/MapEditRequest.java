@@ -29,6 +29,8 @@ public sealed interface MapEditRequest extends Message {
           new MoveReplica(reader.readInt(), Address.readFrom(reader), Address.readFrom(reader));
       case MoveLeader.TAG -> new MoveLeader(reader.readInt(), Address.readFrom(reader));
       case AddShards.TAG -> new AddShards(reader.readInt());
+      case FinalizeUpgrade.TAG ->
+          new FinalizeUpgrade(reader.readVarInt(), reader.readList(Address::readFrom));
       default -> throw new MalformedDataException("unknown map edit " + tag);
     };
   }
@@ -83,6 +85,25 @@ public sealed interface MapEditRequest extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(TAG).writeInt(shardCount);
+    }
+  }
+
+  /**
+   * Raises the active version to {@code version}.
+   *
+   * @param upgradedNodes those that have just reported to the operator that their build supports it
+   */
+  record FinalizeUpgrade(int version, List<Address> upgradedNodes) implements MapEditRequest {
+    static final int TAG = 4;
+
+    @Override
+    public ClusterMap applyTo(ClusterMap map) {
+      return MapEdits.raiseActiveVersion(map, version, upgradedNodes);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeByte(TAG).writeVarInt(version).writeList(upgradedNodes, Address::writeTo);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.MethodMetrics;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.placement.FoundingStatus;
 import dev.tenure.core.placement.MapService;
@@ -85,7 +86,9 @@ public final class Node {
    * @throws java.io.UncheckedIOException if the data directory cannot be read
    */
   public void start() {
-
+    environment
+        .counters()
+        .registerGauge(NodeStatus.SUPPORTED_VERSION_GAUGE, () -> ClusterVersion.LATEST);
     adminRegistry.registerCommand(
         FoundingStatus.QUERY_COMMAND,
         (_, callback) -> callback.accept(AdminResult.ofSuccess(maps.getFoundingStatus())));
@@ -212,6 +215,10 @@ public final class Node {
       DataCommands.registerCommands(adminRegistry, services);
       services.getBackups().registerCommands(adminRegistry);
       services.start();
+      environment
+          .counters()
+          .registerGauge(
+              NodeStatus.ACTIVE_VERSION_GAUGE, () -> routing.getRouter().getMap().activeVersion());
       hasJoined = true;
     } else {
       services.updateMap(map);

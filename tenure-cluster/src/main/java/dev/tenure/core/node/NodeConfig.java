@@ -2,6 +2,7 @@ package dev.tenure.core.node;
 
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.placement.ControllerOptions;
 import dev.tenure.core.placement.FoundingPlan;
@@ -64,6 +65,7 @@ public record NodeConfig(
     private int shardCount;
     private int replicationFactor = 3;
     private PlacementPolicy placement = PlacementPolicy.OWNERSHIP;
+    private int foundingVersion = ClusterVersion.LATEST;
     private String zone = "";
     private String machine = "";
     private String ipAddress = "";
@@ -100,6 +102,12 @@ public record NodeConfig(
     /** Sets how contexts are assigned to shards. The default is by ownership. */
     public Builder setPlacement(PlacementPolicy placement) {
       this.placement = placement;
+      return this;
+    }
+
+    /** Sets the active version of a new cluster, which simulations of an upgrade lower. */
+    public Builder setFoundingVersion(int foundingVersion) {
+      this.foundingVersion = foundingVersion;
       return this;
     }
 
@@ -172,7 +180,8 @@ public record NodeConfig(
               shardCount,
               replicationFactor,
               placement,
-              /* applicationDigest= */ "");
+              /* applicationDigest= */ "",
+              foundingVersion);
       return new NodeConfig(
           plan,
           zone,

@@ -7,6 +7,7 @@ import dev.tenure.core.environment.ClusterClock;
 import dev.tenure.core.environment.LatencyHistogram;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.placement.ReplicaReport;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,12 @@ public record NodeStatus(
   /** The name of the admin command that returns a node's status. It takes no arguments. */
   public static final String COMMAND = "status";
 
+  /** The {@link ClusterVersion#LATEST} of the node's build. A build of version 7 lacks it. */
+  static final String SUPPORTED_VERSION_GAUGE = "upgrade.supported_version";
+
+  /** The active version in the node's map. */
+  static final String ACTIVE_VERSION_GAUGE = "upgrade.active_version";
+
   static final String DRAINED_PROBLEM =
       "this node was drained; stop it, and empty its data directory before it joins again";
 
@@ -51,6 +58,8 @@ public record NodeStatus(
           "placement.avoided",
           "placement.core_wait_microseconds",
           "deployment.regional_rules_mismatch",
+          SUPPORTED_VERSION_GAUGE,
+          ACTIVE_VERSION_GAUGE,
           ClusterClock.SKEW_GAUGE);
 
   /** Returns the status of a loop of which nothing is known but {@code problem}. */
@@ -105,6 +114,11 @@ public record NodeStatus(
   /** Returns whether the node has left the cluster, so that it will never become ready. */
   public boolean isDrained() {
     return problem.equals(DRAINED_PROBLEM);
+  }
+
+  /** Returns the newest {@link ClusterVersion} that the node's build supports. */
+  public int getSupportedVersion() {
+    return gauges.getOrDefault(SUPPORTED_VERSION_GAUGE, (long) ClusterVersion.OLDEST).intValue();
   }
 
   public boolean isReady() {

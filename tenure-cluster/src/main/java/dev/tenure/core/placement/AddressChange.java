@@ -86,7 +86,8 @@ public final class AddressChange {
         map.assignments().stream().map(this::mapAssignment).toList(),
         map.recoveredVersion(),
         map.shardLayout(),
-        map.sizedLoopCount());
+        map.sizedLoopCount(),
+        map.activeVersion());
   }
 
   /** Returns the content of the map files of the loop that was at {@code oldAddress}. */

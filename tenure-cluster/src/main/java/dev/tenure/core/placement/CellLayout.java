@@ -69,12 +69,13 @@ final class CellLayout {
     // The metadata group holds next to no data, so it is exempt from the quota.
     assignments.addFirst(layout.assignShard(0, Integer.MAX_VALUE, ClusterMap.FOUNDING_VERSION));
     return new ClusterMap(
-        clusterId,
-        ClusterMap.FOUNDING_VERSION,
-        plan.policy(),
-        plan.replicationFactor(),
-        layout.members,
-        assignments);
+            clusterId,
+            ClusterMap.FOUNDING_VERSION,
+            plan.policy(),
+            plan.replicationFactor(),
+            layout.members,
+            assignments)
+        .withActiveVersion(plan.activeVersion());
   }
 
   /**

@@ -234,7 +234,11 @@ public final class Controller {
       affectedNodes.add(member.address());
     }
     subtractMembers(previousMap, nextMap).forEach(member -> affectedNodes.add(member.address()));
-    if (!nextMap.shardLayout().equals(previousMap.shardLayout())) {
+    boolean isFinalization = nextMap.activeVersion() > previousMap.activeVersion();
+    if (isFinalization) {
+      LOG.info("Finalized the upgrade to version {}", nextMap.activeVersion());
+    }
+    if (isFinalization || !nextMap.shardLayout().equals(previousMap.shardLayout())) {
       nextMap.members().forEach(member -> affectedNodes.add(member.address()));
     }
     for (int shard : previousMap.getShardIds()) {

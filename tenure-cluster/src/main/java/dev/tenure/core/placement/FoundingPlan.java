@@ -15,6 +15,7 @@ import java.util.Locale;
  * @param nodeCount the number of initial nodes; 0 on a node that only joins an existing cluster
  * @param shardCount 0 for two shards per loop of the initial nodes
  * @param applicationDigest identifies the classes of the application that the cluster starts with
+ * @param activeVersion the {@link ClusterMap#activeVersion} that the cluster starts with
  */
 public record FoundingPlan(
     List<Address> seeds,
@@ -22,7 +23,8 @@ public record FoundingPlan(
     int shardCount,
     int replicationFactor,
     PlacementPolicy policy,
-    String applicationDigest) {
+    String applicationDigest,
+    int activeVersion) {
   static final int MAX_NODE_COUNT = 4096;
   private static final int MAX_SHARD_COUNT = 16_384;
   static final int SHARDS_PER_LOOP = 2;
@@ -58,7 +60,8 @@ public record FoundingPlan(
   }
 
   public FoundingPlan withApplicationDigest(String digest) {
-    return new FoundingPlan(seeds, nodeCount, shardCount, replicationFactor, policy, digest);
+    return new FoundingPlan(
+        seeds, nodeCount, shardCount, replicationFactor, policy, digest, activeVersion);
   }
 
   /**
@@ -94,6 +97,7 @@ public record FoundingPlan(
         replicationFactor + " replicas",
         "placement " + policy.name().toLowerCase(Locale.ROOT),
         "seeds " + seeds,
-        "application jar " + applicationDigest);
+        "application jar " + applicationDigest,
+        "version " + activeVersion);
   }
 }

@@ -3,6 +3,7 @@ package dev.tenure.core.placement;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.map.Generations;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.map.Member.State;
@@ -58,6 +59,23 @@ public final class MapEdits {
           "no shard can be added after a forced recovery of the metadata group; restore a backup into a new cluster");
     }
     return CellLayout.addShards(map, shardCount);
+  }
+
+  /** Makes {@code version} active, provided that {@code upgradedNodes} has every member. */
+  public static ClusterMap raiseActiveVersion(
+      ClusterMap map, int version, List<Address> upgradedNodes) {
+    if (version <= map.activeVersion()) {
+      return map;
+    }
+    List<Address> otherNodes =
+        map.getProcesses().stream().filter(node -> !upgradedNodes.contains(node)).toList();
+    if (version > ClusterVersion.LATEST || !otherNodes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the upgrade was not finalized: version %d is not known to be supported by %s"
+              .formatted(
+                  version, otherNodes.isEmpty() ? "the metadata group's leader" : otherNodes));
+    }
+    return map.withActiveVersion(version);
   }
 
   /** Marks all loops of {@code node} as draining again, if a recovered map lists it. */

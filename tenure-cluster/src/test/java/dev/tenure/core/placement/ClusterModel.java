@@ -7,6 +7,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.placement.ClusterMessage.Split;
@@ -54,7 +55,8 @@ final class ClusterModel {
             shardCount,
             replicationFactor,
             PlacementPolicy.OWNERSHIP,
-            "");
+            "",
+            ClusterVersion.LATEST);
     map = CellLayout.createMap(7, members, plan);
     IntStream.range(0, shardCount).forEach(shard -> eventRates.put(shard, 0.0));
   }

@@ -4,6 +4,7 @@ import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
+import dev.tenure.server.topology.RollingUpgrade;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -29,13 +30,10 @@ final class ClusterRestartCommand implements Callable<Integer> {
 
   private void restartNodes(LocalCluster cluster) throws IOException {
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      ClusterOperator operator = new ClusterOperator(session);
+      RollingUpgrade upgrade = new RollingUpgrade(new ClusterOperator(session));
       for (LocalNode node : cluster.getNodes()) {
         if (node.isRunning()) {
-          operator.awaitStatus(
-              "the recovery that must precede the restart of " + node,
-              waitOption.getTimeout(),
-              status -> status.getProblems().isEmpty());
+          upgrade.awaitSafeStop(waitOption.getTimeout());
           cluster.stopNode(node);
           cluster.startNode(node);
           System.out.println("Restarted " + node + ".");

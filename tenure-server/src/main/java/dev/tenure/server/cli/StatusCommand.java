@@ -44,14 +44,15 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String formatStatus(StatusDocument status) {
     String heading =
-        "Cluster %s: %d nodes, %d shards, replication factor %d, placement %s, map version %d%n"
+        "Cluster %s: %d nodes, %d shards, replication factor %d, placement %s, map version %d, active version %d%n"
             .formatted(
                 status.clusterId(),
                 status.nodes().size(),
                 status.shards().size() - 1,
                 status.replicationFactor(),
                 status.placement(),
-                status.mapVersion());
+                status.mapVersion(),
+                status.activeVersion());
     String summary =
         status.problems().isEmpty()
             ? "Every node is ready and every shard has a leader."
@@ -61,7 +62,18 @@ final class StatusCommand implements Callable<Integer> {
         heading,
         formatNodes(status.nodes()),
         formatShards(status.shards()),
-        formatBacklogs(status) + summary);
+        formatUpgrade(status) + formatBacklogs(status) + summary);
+  }
+
+  private static String formatUpgrade(StatusDocument status) {
+    long upgradedCount =
+        status.nodes().stream()
+            .filter(node -> node.supportedVersion() > status.activeVersion())
+            .count();
+    return upgradedCount == 0
+        ? ""
+        : "%d of %d nodes are upgraded; 'tenure upgrade finalize' ends the upgrade once all are.%n"
+            .formatted(upgradedCount, status.nodes().size());
   }
 
   private static String formatBacklogs(StatusDocument status) {
@@ -83,7 +95,8 @@ final class StatusCommand implements Callable<Integer> {
             "LEADERS",
             "REPLICAS",
             "DATA",
-            "VERSION");
+            "VERSION",
+            "BUILD");
     for (NodeRow node : nodes) {
       table.addRow(
           node.address(),
@@ -95,6 +108,7 @@ final class StatusCommand implements Callable<Integer> {
           node.leaderCount(),
           node.replicaCount(),
           formatSize(node.sizeBytes()),
+          node.supportedVersion() == 0 ? "-" : node.supportedVersion(),
           node.version().isEmpty() ? "-" : node.version());
     }
     return table.toString();

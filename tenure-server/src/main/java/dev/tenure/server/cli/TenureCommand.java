@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.node.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       HotCommand.class,
       ExplainCommand.class,
+      UpgradeCommand.class,
       DrainCommand.class,
       MoveCommand.class,
       AddShardsCommand.class,
@@ -59,7 +61,11 @@ public final class TenureCommand {
 
   static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new TenureCommand());
-    commandLine.getCommandSpec().version("tenure " + Release.VERSION);
+    commandLine
+        .getCommandSpec()
+        .version(
+            "tenure %s, for cluster versions %d to %d"
+                .formatted(Release.VERSION, ClusterVersion.OLDEST, ClusterVersion.LATEST));
     return commandLine
         .registerConverter(Address.class, Address::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)

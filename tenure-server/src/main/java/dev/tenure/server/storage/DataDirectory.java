@@ -1,6 +1,7 @@
 package dev.tenure.server.storage;
 
 import dev.tenure.core.log.SnapshotFile;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.placement.DirectoryIdentity;
 import dev.tenure.transport.PrivateFiles;
 import java.io.Closeable;
@@ -12,10 +13,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,23 +24,21 @@ import org.slf4j.LoggerFactory;
  * A node's data directory, locked against other processes.
  *
  * <p>The empty file {@code format-N} is the lock and states the format version. The version is in
- * its name so that no torn write or corrupt block can make a directory unusable.
+ * its name so that no torn write or corrupt block can make a directory unusable. It follows the
+ * active version of the stored map, so a new directory starts at {@link ClusterVersion#OLDEST}.
  */
 public final class DataDirectory implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final Pattern FORMAT_FILE_PATTERN = Pattern.compile("format-[0-9]+");
-  private static final String FORMAT_FILE = "format-7";
-  private static final List<String> PREVIOUS_FORMAT_FILES =
-      List.of("format-1", "format-2", "format-3", "format-4", "format-5", "format-6");
-  private static final Set<String> INTERNAL_FILES =
-      Stream.concat(
-              Stream.of(FORMAT_FILE, DirectoryMonitor.HEARTBEAT_FILE),
-              PREVIOUS_FORMAT_FILES.stream())
-          .collect(Collectors.toUnmodifiableSet());
+  private static final List<String> FORMAT_FILES =
+      IntStream.rangeClosed(1, ClusterVersion.LATEST)
+          .mapToObj(DataDirectory::getFormatFile)
+          .toList();
 
   private final Path path;
   private final List<FileChannel> locks = new ArrayList<>();
   private final DirectoryMonitor monitor;
+  private int format;
 
   /** Opens or creates the directory. */
   DataDirectory(Path path) throws IOException {
@@ -49,35 +47,46 @@ public final class DataDirectory implements Closeable {
     for (String name : listFiles()) {
       if (FORMAT_FILE_PATTERN.matcher(name).matches()) {
         throw new IOException(
-            "the data directory %s has %s, and this version reads only %s and %s"
-                .formatted(path, name, String.join(", ", PREVIOUS_FORMAT_FILES), FORMAT_FILE));
+            "the data directory %s has %s, and this version reads only format-1 to format-%d"
+                .formatted(path, name, ClusterVersion.LATEST));
       }
     }
-    for (String name : PREVIOUS_FORMAT_FILES) {
-      if (PrivateFiles.isPresent(resolveFile(name))) {
-        lockFile(name, path);
-      }
+    boolean isNew = true;
+    for (String name : FORMAT_FILES) {
+      isNew &= !PrivateFiles.isPresent(resolveFile(name));
     }
-    if (locks.isEmpty() || PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
-      lockFile(FORMAT_FILE, path);
+    // In ascending order, since the holder of the lock may rename its file meanwhile.
+    for (int candidate = 1; candidate <= ClusterVersion.LATEST; candidate++) {
+      if (PrivateFiles.isPresent(resolveFile(getFormatFile(candidate)))
+          || (isNew && candidate == ClusterVersion.OLDEST)) {
+        locks.add(
+            FileLocks.openLocked(
+                resolveFile(getFormatFile(candidate)), "the data directory " + path));
+        format = candidate;
+      }
     }
     syncEntries();
     monitor = new DirectoryMonitor(this.path);
   }
 
-  /** Closes the directory to earlier versions. It must precede the first write. */
-  public void upgradeFormat() throws IOException {
-    if (!PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
+  /**
+   * Closes the directory to builds before {@code version}. A call with {@link
+   * ClusterVersion#OLDEST} must precede the first write. Thread-safe.
+   */
+  public synchronized void upgradeFormat(int version) throws IOException {
+    if (format < ClusterVersion.OLDEST) {
       restrictFileModes();
     }
-    for (String name : PREVIOUS_FORMAT_FILES) {
-      Path previousFile = resolveFile(name);
-      if (PrivateFiles.isPresent(resolveFile(FORMAT_FILE))) {
-        Files.deleteIfExists(previousFile);
-      } else if (PrivateFiles.isPresent(previousFile)) {
-        // A rename keeps the lock.
-        Files.move(previousFile, resolveFile(FORMAT_FILE), StandardCopyOption.ATOMIC_MOVE);
-      }
+    if (format < version) {
+      // A rename keeps the lock.
+      Files.move(
+          resolveFile(getFormatFile(format)),
+          resolveFile(getFormatFile(version)),
+          StandardCopyOption.ATOMIC_MOVE);
+      format = version;
+    }
+    for (String name : FORMAT_FILES.subList(0, format - 1)) {
+      Files.deleteIfExists(resolveFile(name));
     }
     syncEntries();
   }
@@ -109,7 +118,8 @@ public final class DataDirectory implements Closeable {
       return files
           .filter(file -> !Files.isDirectory(file))
           .map(file -> file.getFileName().toString())
-          .filter(name -> !INTERNAL_FILES.contains(name))
+          .filter(
+              name -> !FORMAT_FILES.contains(name) && !name.equals(DirectoryMonitor.HEARTBEAT_FILE))
           .sorted()
           .toList();
     }
@@ -144,7 +154,7 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private void lockFile(String name, Path givenPath) throws IOException {
-    locks.add(FileLocks.openLocked(resolveFile(name), "the data directory " + givenPath));
+  private static String getFormatFile(int version) {
+    return "format-" + version;
   }
 }

@@ -173,7 +173,7 @@ public final class DirectoryRewriter implements ReplicaCopier.Target {
           change.encodeMapFile(address, loopCount, isDrained, newestMap),
           StandardOpenOption.SYNC);
     }
-    output.syncEntries();
+    output.upgradeFormat(newestMap.activeVersion());
   }
 
   private void offerMap(byte[] encodedMap) {

@@ -27,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record StatusDocument(
     String clusterId,
     long mapVersion,
+    int activeVersion,
     String placement,
     int replicationFactor,
     List<String> problems,
@@ -35,10 +36,16 @@ public record StatusDocument(
     SortedMap<String, Long> counters,
     SortedMap<String, Long> gauges,
     List<Double> latencyBoundsSeconds) {
-  /** One node, with all its loops. Its counts leave out the metadata group. */
+  /**
+   * One node, with all its loops. Its counts leave out the metadata group.
+   *
+   * @param version its build; empty if it is unreachable
+   * @param supportedVersion the newest cluster version of that build; 0 if it is unreachable
+   */
   public record NodeRow(
       String address,
       String version,
+      int supportedVersion,
       String state,
       String zone,
       String machine,
@@ -73,6 +80,7 @@ public record StatusDocument(
     return new StatusDocument(
         HexFormat.of().toHexDigits(map.clusterId()),
         map.version(),
+        map.activeVersion(),
         formatEnum(map.policy()),
         map.replicationFactor(),
         Stream.of(
@@ -152,6 +160,7 @@ public record StatusDocument(
     return new NodeRow(
         member.address().toString(),
         node == null ? "" : node.version(),
+        node == null ? 0 : node.getSupportedVersion(),
         formatEnum(member.state()),
         member.zone(),
         member.machine(),

@@ -3,6 +3,7 @@ package dev.tenure.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.core.map.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,7 +128,7 @@ class DataDirectoryTest {
     Files.createFile(parent.resolve("format-notes.txt"));
     try (DataDirectory directory = new DataDirectory(parent)) {
       assertThat(parent.toFile().list()).containsOnly(formatFile, "format-notes.txt");
-      directory.upgradeFormat();
+      directory.upgradeFormat(ClusterVersion.OLDEST);
       assertThat(parent.toFile().list()).containsOnly("format-7", "format-notes.txt");
     }
   }
@@ -145,7 +146,7 @@ class DataDirectoryTest {
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
 
     try (DataDirectory directory = new DataDirectory(parent)) {
-      directory.upgradeFormat();
+      directory.upgradeFormat(ClusterVersion.OLDEST);
     }
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))

@@ -191,11 +191,10 @@ class FileDiskTest {
 
   @Test
   void refusesDirectoryOfAnotherFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("format-8"));
+    Files.createFile(directory.resolve("format-9"));
     assertThatIOException()
         .isThrownBy(() -> new FileDisk(directory, address, loop, new Counters()))
-        .withMessageContaining(
-            "has format-8, and this version reads only format-1, format-2, format-3, format-4, format-5, format-6 and format-7");
+        .withMessageContaining("has format-9, and this version reads only format-1 to format-8");
   }
 
   private void createSegment() throws Exception {

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *     continued, or that of a later {@link #withUnacknowledgedRemoval}; 0 if none is recorded. An
  *     unlisted node whose assignments are no later counts as drained
  * @param sizedLoopCount the number of loops for which the shard count was last chosen
+ * @param activeVersion the newest {@link ClusterVersion} whose messages and formats may be used
  */
 public record ClusterMap(
     long clusterId,
@@ -44,7 +45,8 @@ public record ClusterMap(
     List<Assignment> assignments,
     long recoveredVersion,
     ShardLayout shardLayout,
-    int sizedLoopCount)
+    int sizedLoopCount,
+    int activeVersion)
     implements Message {
   /** The id of the metadata group, which is placed and routed to like any shard. */
   public static final int METADATA_SHARD = -1;
@@ -55,10 +57,12 @@ public record ClusterMap(
   public static final long FOUNDING_VERSION = 1;
 
   /**
-   * Format 3 adds {@code recoveredVersion}, and format 4 the components after it. A map is written
-   * in the first format, from 2 on, that can express it.
+   * Format 3 adds {@code recoveredVersion}, format 4 the next two components, and format 5 {@code
+   * activeVersion}. A map is written in the first format, from 2 on, that can express it.
    */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
+
+  private static final int ACTIVE_VERSION_BEFORE_FORMAT_5 = 7;
 
   private static final PlacementPolicy[] POLICIES = PlacementPolicy.values();
 
@@ -71,7 +75,9 @@ public record ClusterMap(
     }
   }
 
-  /** Creates the map of a cluster that has neither been recovered nor added shards. */
+  /**
+   * Creates the map of a cluster that has neither been recovered, added shards nor been finalized.
+   */
   public ClusterMap(
       long clusterId,
       long version,
@@ -88,7 +94,8 @@ public record ClusterMap(
         assignments,
         0,
         ShardLayout.of(assignments.size() - 1),
-        members.size());
+        members.size(),
+        ClusterVersion.OLDEST);
   }
 
   /** Returns {@code clusterId} as operators see it: 16 hexadecimal digits. */
@@ -195,7 +202,8 @@ public record ClusterMap(
         assignments,
         recoveredVersion,
         shardLayout,
-        sizedLoopCount);
+        sizedLoopCount,
+        activeVersion);
   }
 
   /** Returns the map with {@code assignment}, stamped with the version that follows this one. */
@@ -228,7 +236,8 @@ public record ClusterMap(
             assignments,
             shard == METADATA_SHARD ? version : recoveredVersion,
             shardLayout,
-            sizedLoopCount)
+            sizedLoopCount,
+            activeVersion)
         .withAssignment(
             shard,
             assignment.replicas().contains(leader)
@@ -252,7 +261,8 @@ public record ClusterMap(
             assignments,
             version,
             shardLayout,
-            sizedLoopCount);
+            sizedLoopCount,
+            activeVersion);
   }
 
   private ClusterMap stampAssignment(int shard, Assignment assignment, long handoverVersion) {
@@ -281,7 +291,8 @@ public record ClusterMap(
         newAssignments,
         recoveredVersion,
         shardLayout.withShardCount(newAssignments.size() - 1),
-        getActiveMembers().size());
+        getActiveMembers().size(),
+        activeVersion);
   }
 
   public ClusterMap withAllShardsOpen() {
@@ -294,7 +305,22 @@ public record ClusterMap(
         assignments,
         recoveredVersion,
         shardLayout.withAllShardsOpen(),
-        sizedLoopCount);
+        sizedLoopCount,
+        activeVersion);
+  }
+
+  public ClusterMap withActiveVersion(int newActiveVersion) {
+    return new ClusterMap(
+        clusterId,
+        version,
+        policy,
+        replicationFactor,
+        members,
+        assignments,
+        recoveredVersion,
+        shardLayout,
+        sizedLoopCount,
+        newActiveVersion);
   }
 
   /** Returns the map with other members, and other assignments of the same shards. */
@@ -308,7 +334,8 @@ public record ClusterMap(
         newAssignments,
         recoveredVersion,
         shardLayout,
-        sizedLoopCount);
+        sizedLoopCount,
+        activeVersion);
   }
 
   /** Returns the map with {@code member} added, or replacing the member with its address. */
@@ -354,12 +381,18 @@ public record ClusterMap(
     if (formatVersion >= 4) {
       shardLayout.writeTo(writer).writeVarInt(sizedLoopCount);
     }
+    if (formatVersion >= 5) {
+      writer.writeVarInt(activeVersion);
+    }
   }
 
   private int chooseFormatVersion() {
+    if (activeVersion > ACTIVE_VERSION_BEFORE_FORMAT_5) {
+      return 5;
+    }
     if (shardLayout.hashShardCount() < getShardCount()
         || sizedLoopCount != inferSizedLoopCount(getShardCount())) {
-      return FORMAT_VERSION;
+      return 4;
     }
     return recoveredVersion == 0 ? 2 : 3;
   }
@@ -401,6 +434,12 @@ public record ClusterMap(
     }
 
     int sizedLoopCount = formatVersion < 4 ? inferSizedLoopCount(shardCount) : reader.readVarInt();
+    int activeVersion = formatVersion < 5 ? ACTIVE_VERSION_BEFORE_FORMAT_5 : reader.readVarInt();
+    if (activeVersion > ClusterVersion.LATEST) {
+      throw new MalformedDataException(
+          "the cluster's active version is %d, and this build supports versions %d to %d"
+              .formatted(activeVersion, ClusterVersion.OLDEST, ClusterVersion.LATEST));
+    }
     return new ClusterMap(
         clusterId,
         version,
@@ -410,7 +449,8 @@ public record ClusterMap(
         assignments,
         recoveredVersion,
         layout,
-        sizedLoopCount);
+        sizedLoopCount,
+        activeVersion);
   }
 
   private static void writeNodes(

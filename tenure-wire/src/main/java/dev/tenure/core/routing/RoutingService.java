@@ -8,7 +8,9 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.map.Generations;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.routing.RoutingMessage.LeaderQuery;
 import dev.tenure.core.routing.RoutingMessage.LeaderReply;
 import dev.tenure.core.routing.RoutingMessage.MapQuery;
@@ -112,7 +114,7 @@ public final class RoutingService {
     switch (message) {
       case MapQuery query -> {
         if (map.version() > query.knownVersion()) {
-          network.send(sender, Channel.ROUTING, new MapReply(map));
+          network.send(sender, Channel.ROUTING, new MapReply(convertMapFor(sender, map)));
         }
       }
       case LeaderQuery query -> {
@@ -139,6 +141,12 @@ public final class RoutingService {
         }
       }
     }
+  }
+
+  /** A client may be older than the active version. A node or an administrator is not. */
+  private static ClusterMap convertMapFor(Address receiver, ClusterMap map) {
+    boolean isClient = receiver.port() == 0 && !Caller.ofClient(receiver).equals(Caller.ADMIN);
+    return isClient ? map.withActiveVersion(ClusterVersion.OLDEST) : map;
   }
 
   private void handleLeaderQuery(Address sender, int shard, long sentNs) {

@@ -1,0 +1,68 @@
+package dev.tenure.server.topology;
+
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterVersion;
+import dev.tenure.core.node.MapEditRequest;
+import dev.tenure.core.node.NodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The blocking steps of an upgrade that restarts one node at a time. */
+public final class RollingUpgrade {
+  private final ClusterOperator operator;
+
+  public RollingUpgrade(ClusterOperator operator) {
+    this.operator = operator;
+  }
+
+  /** Waits until any one node can be stopped while every shard keeps serving. */
+  public void awaitSafeStop(Duration timeout) throws IOException {
+    operator.awaitStatus(
+        "the recovery that must precede the stop of a node",
+        timeout,
+        status -> status.getProblems().isEmpty());
+  }
+
+  /**
+   * Makes {@link ClusterVersion#LATEST} active, unless it is, and waits until every node has stored
+   * that.
+   *
+   * @throws IllegalArgumentException if a member is old or unreachable; nothing has changed then
+   */
+  public void finalizeUpgrade(Duration timeout) throws IOException {
+    ClusterStatus status = operator.fetchStatus();
+    if (status.map().activeVersion() == ClusterVersion.LATEST) {
+      return;
+    }
+    List<String> blockers = listFinalizationBlockers(status);
+    if (!blockers.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the upgrade was not finalized: " + String.join("; ", blockers));
+    }
+    long mapVersion =
+        operator.editMap(
+            new MapEditRequest.FinalizeUpgrade(ClusterVersion.LATEST, status.map().getProcesses()));
+    operator.awaitStatus(
+        "the finalization",
+        timeout,
+        current ->
+            current.nodes().values().stream().allMatch(node -> node.mapVersion() >= mapVersion));
+  }
+
+  private static List<String> listFinalizationBlockers(ClusterStatus status) {
+    List<String> blockers = new ArrayList<>();
+    for (Address address : status.map().getProcesses()) {
+      NodeStatus node = status.nodes().get(address);
+      if (node == null) {
+        blockers.add("node %s does not answer, so start it or drain it".formatted(address));
+      } else if (node.getSupportedVersion() < ClusterVersion.LATEST) {
+        blockers.add(
+            "node %s has a build of version %d, expected %d"
+                .formatted(address, node.getSupportedVersion(), ClusterVersion.LATEST));
+      }
+    }
+    return blockers;
+  }
+}
