@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       SustainedCommand.class,
       OverloadCommand.class,
       ElasticityCommand.class,
+      UpgradeCommand.class,
       HostileCommand.class,
       ScenarioCommand.class,
       FeaturesCommand.class,

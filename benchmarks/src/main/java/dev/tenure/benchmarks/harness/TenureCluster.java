@@ -27,7 +27,7 @@ public final class TenureCluster implements Closeable {
   private static final Pattern PEAK_RESIDENT_KIB = Pattern.compile("VmHWM:\\s*(\\d+)");
   private static final Duration STABLE_PLACEMENT_INTERVAL = Duration.ofSeconds(4);
 
-  private final Subprocess tenure;
+  private volatile Subprocess tenure;
   private final TemporaryDirectory directory;
   private final ShutdownAction shutdown;
 
@@ -165,6 +165,17 @@ public final class TenureCluster implements Closeable {
     // Each status command takes long enough to pace the loop.
     while (fetchStatus().findValues("warm_up.remaining_events").stream()
         .anyMatch(count -> count.asLong() > 0)) {}
+  }
+
+  /** Makes {@code executable} run all further commands, and the nodes that those start. */
+  public void setExecutable(Path executable) {
+    tenure = Subprocess.of(executable);
+  }
+
+  public void finalizeUpgrade() throws IOException {
+    tenure
+        .withArguments("upgrade", "finalize", "--cluster", getDescriptorFile())
+        .run(System.err::println);
   }
 
   public void restartNodes() throws IOException {

@@ -14,6 +14,11 @@ public interface Disruption {
   /** Throws {@link IllegalArgumentException} unless it suits a cluster of {@code nodeCount}. */
   void validateNodeCount(int nodeCount);
 
+  /** Returns whether a run is void if its trace ends before the action. */
+  default boolean mustEndUnderLoad() {
+    return false;
+  }
+
   /** Is called when the replay starts, and blocks until the action has ended. */
   void applyTo(TenureCluster cluster, RunClock clock) throws IOException, InterruptedException;
 

@@ -17,6 +17,11 @@ public record Maintenance(int addedCount, int drainedCount, int startSecond) imp
   }
 
   @Override
+  public boolean mustEndUnderLoad() {
+    return true;
+  }
+
+  @Override
   public void applyTo(TenureCluster cluster, RunClock clock)
       throws IOException, InterruptedException {
     clock.sleepUntil(TimeUnit.SECONDS.toMicros(startSecond));

@@ -181,7 +181,7 @@ final class TenureRegistration implements RegistrationSystem {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    if (!hasEndedUnderLoad && disruption instanceof Maintenance) {
+    if (!hasEndedUnderLoad && disruption != null && disruption.mustEndUnderLoad()) {
       throw new IllegalArgumentException("the trace ended before the end of " + disruption);
     }
   }
