@@ -164,7 +164,7 @@ public final class Node {
     ClusterMap map = getMap();
     return new NodeStatus(
         address,
-        Release.VERSION,
+        /* version= */ "",
         Objects.requireNonNullElse(findProblem(), ""),
         services == null
             ? ""

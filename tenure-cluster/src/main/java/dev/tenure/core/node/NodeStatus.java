@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 /**
  * What a node, or one of its loops, reports about itself to operators.
  *
- * @param version the node's {@link Release}; empty if it is unknown
+ * @param version the build that the node runs; empty in the status of a single loop
  * @param problem why the node is not ready; empty if it is
  * @param degradation why the node is much slower or harder to reach than the others; empty if it is
  *     not
@@ -78,7 +78,7 @@ public record NodeStatus(
   }
 
   /** Returns the status of a node whose {@code loops}, starting with loop 0, have these. */
-  public static NodeStatus mergeLoops(List<NodeStatus> loops) {
+  public static NodeStatus mergeLoops(String version, List<NodeStatus> loops) {
     NodeStatus first = loops.getFirst();
     SortedMap<String, Long> counters = new TreeMap<>();
     SortedMap<String, Long> gauges = new TreeMap<>();
@@ -91,7 +91,7 @@ public record NodeStatus(
     boolean isMember = first.clusterId != ClusterMap.NO_CLUSTER && !first.isDrained();
     return new NodeStatus(
         first.address,
-        first.version,
+        version,
         isMember
             ? loops.stream()
                 .map(NodeStatus::problem)

@@ -1,8 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.map.ClusterVersion;
-import dev.tenure.core.node.Release;
+import dev.tenure.server.loop.Build;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -52,7 +51,10 @@ public final class TenureCommand {
       description = "Show this help.")
   boolean isHelpRequested;
 
-  @Option(names = "--version", versionHelp = true, description = "Show the release of Tenure.")
+  @Option(
+      names = "--version",
+      versionHelp = true,
+      description = "Show the release of Tenure and the time of its build.")
   boolean isVersionRequested;
 
   public static void main(String[] arguments) {
@@ -61,11 +63,7 @@ public final class TenureCommand {
 
   static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new TenureCommand());
-    commandLine
-        .getCommandSpec()
-        .version(
-            "tenure %s, for cluster versions %d to %d"
-                .formatted(Release.VERSION, ClusterVersion.OLDEST, ClusterVersion.LATEST));
+    commandLine.getCommandSpec().version("tenure " + Build.VERSION);
     return commandLine
         .registerConverter(Address.class, Address::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)

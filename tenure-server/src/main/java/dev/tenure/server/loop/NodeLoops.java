@@ -46,7 +46,8 @@ public record NodeLoops(List<NodeLoop> loops) {
    * does not answer as a problem.
    */
   public CompletableFuture<NodeStatus> collectStatus() {
-    return collectResults(NodeLoops::fetchStatus).thenApply(NodeStatus::mergeLoops);
+    return collectResults(NodeLoops::fetchStatus)
+        .thenApply(statuses -> NodeStatus.mergeLoops(Build.VERSION, statuses));
   }
 
   /** Registers a command on loop 0, which has the node's address. {@code command} starts there. */

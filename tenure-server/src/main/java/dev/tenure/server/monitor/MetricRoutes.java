@@ -7,6 +7,7 @@ import dev.tenure.server.http.Access;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.http.HttpStatus;
 import dev.tenure.server.http.RouteResponse;
+import dev.tenure.server.loop.Build;
 import dev.tenure.server.loop.NodeLoop;
 import dev.tenure.server.loop.NodeLoops;
 import java.io.File;
@@ -89,7 +90,8 @@ public final class MetricRoutes {
       loop.methods.forEach(
           (name, method) -> methods.merge(name, method, MethodMetrics.Snapshot::addSnapshot));
     }
-    NodeStatus status = NodeStatus.mergeLoops(loops.stream().map(LoopMetrics::status).toList());
+    NodeStatus status =
+        NodeStatus.mergeLoops(Build.VERSION, loops.stream().map(LoopMetrics::status).toList());
     // These calls can block on a stalled disk, so no loop makes them.
     status.gauges().put("disk.free_bytes", dataDirectory.getUsableSpace());
     status.gauges().put("disk.size_bytes", dataDirectory.getTotalSpace());
