@@ -9,8 +9,7 @@ machine's boot, answers from all other replicas, or a leader that confirms its t
 Found by reasoning, before any code. R votes for C in term 6 and is wiped. Leader L of term 5 confirms its term with
 D and E, and R rejoins in term 5. D then votes for C, which has C, D and R's old vote. Now C leads term 6 while
 L still commits with R and E. With three replicas, a majority without R is all the others, so the two proofs coincide.
-We dropped this one. The cost: in a group of five with one member dead, a wiped replica does not count until the
-dead one has been replaced.
+We dropped this one. A fence later [removed its cost](#an-empty-replica-beside-a-lost-member) for groups of five.
 
 ## What "ask all the others" needed
 | naive version | failure | rule |
@@ -29,6 +28,25 @@ Two of 4,000 random seeds (3926 and 4026, on the generator of commit d682f49) ne
 one that we examined, a learner held uncommitted entries that no voter had. They set everyone's floor, and a learner cannot campaign.
 Ignoring learners' logs would lose data: with two voters and a promotion in flight, the learner's acknowledgment counts.
 Learners now receive only committed entries, so the state cannot arise.
+
+## An empty replica beside a lost member
+About 1 scenario seed in 2,000 (`orders` 730022 at 3b05906e) ended with an unverified replica. A shard of five was added, one founder was lost
+before another had finished its last round, and no sixth node could replace it. A wiped disk beside a lost node ends the same way. The shard served, but bore no further failure.
+
+The [fence](damaged-files.md#four-of-five) was open only to rebooted replicas. Its proof does not use the local disk, since an old copy may be older than anything that matters.
+Let R be empty, with 2f + 1 voters, and let W be f + 1 other voters that reply. Every majority has at least f of the 2f others, so it meets W even without R.
+
+| R may have | why it is harmless |
+| --- | --- |
+| Voted in term T | A majority had durably reached T - 1, by the pre-vote or as the voters of the leader that handed over. W reports at least T - 1, so the fence is at least T, and R abstains up to it |
+| Acknowledged an entry that has committed | A member of W has it, so the floor covers it |
+| Acknowledged an entry that has not | Its leader was elected by a majority, so its term is below the fence. It still needs a member of W, which enters the fence before it replies |
+
+**One rule is stricter than for a rebooted replica: W must be verified.** With R's loss certain, one old copy in W would hide an entry that the two had acknowledged to the silent leader.
+That would be a loss from two bad disks of five. Rebooted replicas cannot demand this, because after a power loss none is verified.
+A verified majority serves without R, so R waits 5 s instead of 2 before it deposes the leader. `EmptyReplicaFenceTest` has a scenario for each row and for this rule.
+
+Rejected: a leader that removes and readmits R passes through four voters of which one is dead, and adds a second writer of the membership beside the map.
 
 ## Remaining cost
 If every node reboots and one never returns, its groups wait for an operator. The survivors cannot tell that from

@@ -40,10 +40,19 @@ import org.jspecify.annotations.Nullable;
  * <em>fenced</em>. A candidate's term is at most one above a term that is durable on a majority,
  * because of the pre-vote. So this replica abstains in the term after the highest reported, and the
  * others enter that term before they reply. No forgotten vote or acknowledgment then counts.
+ *
+ * <p>That proof reads nothing from the local disk, so it holds for an empty replica too, which may
+ * have voted for or acknowledged anything. Of 2f + 1 voters, every majority has at least f of the
+ * 2f others, and f + 1 of those reply. So one replier is in the majority of each pre-vote, which
+ * bounds the forgotten terms; of each earlier commit, which the floor therefore covers; and of each
+ * later commit below the fence, which it refuses.
  */
 final class Recovery {
   /** A fence deposes the leader, so a round first waits this long for every member. */
   private static final int FENCE_DELAY_TICKS = 20;
+
+  /** An empty replica fences only a verified majority, which serves without it meanwhile. */
+  private static final int EMPTY_FENCE_DELAY_TICKS = 50;
 
   private final RaftGroup group;
   private final Address self;
@@ -272,11 +281,9 @@ final class Recovery {
     }
   }
 
-  /** A replica that was created empty is replacing lost data, and leaves the leader undisturbed. */
   private void fenceIfOverdue() {
     if (fenceTerm == 0
-        && roundTicks >= FENCE_DELAY_TICKS
-        && getTrust() == Trust.UNVERIFIED
+        && roundTicks >= (getTrust() == Trust.EMPTY ? EMPTY_FENCE_DELAY_TICKS : FENCE_DELAY_TICKS)
         && (floor == null || group.getLeaderAddress() == null)
         && round.hasIntactMajority()) {
       group.host.incrementCounter("replication.recovery_fences");

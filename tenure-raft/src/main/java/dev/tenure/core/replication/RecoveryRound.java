@@ -90,16 +90,20 @@ final class RecoveryRound {
   /**
    * Returns whether other voters with no known loss are a majority. With an odd number of voters,
    * one of them is then in every majority of this membership and of the next.
+   *
+   * <p>An empty replica counts only verified voters. It is a certain loss, so a single old copy
+   * among them would hide an entry that both had acknowledged to the silent member.
    */
   boolean hasIntactMajority() {
     RecoveryReply best = getBest().getValue();
+    Predicate<RecoveryReply> isIntact =
+        testReplica(self, reply -> reply.trust() == Trust.EMPTY)
+            ? reply -> reply.trust() == Trust.VERIFIED
+            : reply -> !reply.isDamaged() && reply.trust() != Trust.EMPTY;
     return best.isMembershipCommitted()
         && best.membership().voters().size() % 2 == 1
         && best.membership()
-            .hasMajority(voter ->
-                !voter.equals(self)
-                    && testReplica(
-                        voter, reply -> !reply.isDamaged() && reply.trust() != Trust.EMPTY));
+            .hasMajority(voter -> !voter.equals(self) && testReplica(voter, isIntact));
   }
 
   /**
