@@ -92,16 +92,15 @@ public final class ApplicationLoader {
   private static ApplicationCode loadFromClassPath(
       List<Class<?>> classes, Consumer<ClassSelector> candidateAdder) {
     ClassPath classPath = new ClassPath(classes);
-    Function<Function<String, byte @Nullable []>, Supplier<ClassSelector>> createFactory =
-        finder ->
-            () -> {
-              ClassSelector selector = new ClassSelector(finder);
-              candidateAdder.accept(selector);
-              return selector;
-            };
+    Function<Function<String, byte @Nullable []>, ClassSelector> createSelector =
+        finder -> {
+          ClassSelector selector = new ClassSelector(finder);
+          candidateAdder.accept(selector);
+          return selector;
+        };
     return loadApplication(
-        createFactory.apply(classPath::findClassFile),
-        createFactory.apply(classPath::findClassFileOrLibrary));
+        () -> createSelector.apply(classPath::findClassFile),
+        () -> createSelector.apply(classPath::findClassFileOrLibrary).addReferencedContexts());
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tenure.instrument;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,6 +37,29 @@ final class ClassSelector {
     if (!addNestedCandidates(name)) {
       namedClasses.add(name);
     }
+  }
+
+  /**
+   * Makes a candidate of each context class that the roots refer to, directly or through classes in
+   * the packages of contexts. In a jar, these are candidates anyway.
+   */
+  ClassSelector addReferencedContexts() {
+    Set<String> visitedNames = new HashSet<>();
+    Set<String> ownPackages = new HashSet<>();
+    Deque<String> pendingNames = new ArrayDeque<>(listRootNames());
+    while (!pendingNames.isEmpty()) {
+      String name = pendingNames.remove();
+      if (repository.isContext(name)) {
+        repository.addCandidate(name);
+        ownPackages.add(Bytecode.getPackageName(name));
+      }
+      ClassNode node =
+          ownPackages.contains(Bytecode.getPackageName(name)) ? repository.findClass(name) : null;
+      if (node != null && visitedNames.add(name)) {
+        pendingNames.addAll(ClassReferences.ofClass(node));
+      }
+    }
+    return this;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.tenure.instrument;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,9 @@ final class JarReader {
       throw new InvalidApplicationException(
           "the jar is corrupt or truncated, or " + jarFile + " is not a jar: " + e.getMessage(), e);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the application jar " + jarFile, e);
+      String reason = e instanceof NoSuchFileException ? "it does not exist" : e.getMessage();
+      throw new UncheckedIOException(
+          "cannot read the application jar " + jarFile + ": " + reason, e);
     }
     if (classFiles.isEmpty()) {
       throw new InvalidApplicationException(List.of("the jar has no class files"));

@@ -127,6 +127,14 @@ class ApplicationLoaderTest {
   }
 
   @Test
+  void namesTheReasonOfAnUnreadableJar(@TempDir Path directory) {
+    assertThatThrownBy(() -> ApplicationLoader.loadJar(directory.resolve("app.jar")))
+        .hasMessageEndingWith("app.jar: it does not exist");
+    assertThatThrownBy(() -> ApplicationLoader.loadJar(directory))
+        .hasMessageContaining("directory");
+  }
+
+  @Test
   void rejectsAClassWithAWrongChecksum(@TempDir Path directory) throws IOException {
     byte[] jar = createJar(SourceCompiler.compileSource(SourceCompiler.wrapMembers("")));
     String text = new String(jar, StandardCharsets.ISO_8859_1);

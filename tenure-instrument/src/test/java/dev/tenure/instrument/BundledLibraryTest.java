@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Strings;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.core.execution.ApplicationRunner;
@@ -57,6 +58,36 @@ class BundledLibraryTest {
     public String getId() {
       return id;
     }
+  }
+
+  @Context
+  public static class Ledger {
+    @Id private final String id;
+    private final Map<String, Entry> entriesById = new HashMap<>();
+
+    public Ledger(String id) {
+      this.id = Texts.quote(id);
+    }
+  }
+
+  @Context
+  public static class Entry {
+    @Id private final String id;
+
+    Entry(String id) {
+      this.id = id;
+    }
+
+    public boolean isBlank() {
+      return Strings.isNullOrEmpty(id);
+    }
+  }
+
+  @Test
+  void memberClassThatIsNotNamedKeepsTheMethodsThatOnlyClientsCall() {
+    assertThat(ApplicationLoader.loadClasses(Ledger.class).getClasses())
+        .extracting(Class::getName)
+        .contains(Strings.class.getName());
   }
 
   @Test

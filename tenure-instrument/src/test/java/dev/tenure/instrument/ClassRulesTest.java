@@ -22,6 +22,8 @@ class ClassRulesTest {
           """
           System.out.println(1)                                  | I/O
           java.nio.file.Files.exists(null)                       | I/O
+          java.net.URI.create("a")                               | use the methods of String
+          new java.text.DecimalFormat("0.00")                    | use the methods of String
           new java.net.Socket()                                  | I/O
           new RuntimeException() {}.printStackTrace()            | I/O
           new Thread() {}.start()                                | Tenure.sendEvent
