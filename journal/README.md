@@ -171,6 +171,7 @@ An entry that is marked as superseded names its successor.
 - [One connection for each pair of processes, and a budget of writes](packets.md)
 - [Running a handed-down event once](provisional-plans.md)
 - [Validating reachable methods, not whole libraries](reachable-methods.md)
+- [A hotel application, built from the docs alone](independent-application.md)
 - [What an event still costs, and why it did not halve](what-an-event-still-costs.md)
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
 - [Where the time goes on separate machines](where-the-time-goes.md)

@@ -96,6 +96,10 @@ final class DeadLettersCommand {
   private static DeadLetter fetchLetter(AdminSession session, LetterParameters letter)
       throws IOException {
     String id = letter.id.toLowerCase(Locale.ROOT);
+    if (!id.matches("[0-9a-f]+") || id.length() % 2 != 0) {
+      throw new IOException(
+          "'" + letter.id + "' is not the id of a dead letter; copy one from 'dead-letters list'");
+    }
     // Only ids that differ in the last byte lie between this prefix and the letter.
     List<DeadLetter> page =
         fetchPage(session, letter.shard, id.substring(0, Math.max(0, id.length() - 2)));

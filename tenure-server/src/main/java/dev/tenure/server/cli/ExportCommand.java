@@ -43,7 +43,8 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--class",
       paramLabel = "CLASS",
-      split = ",",
+      split = " *, *",
+      splitSynopsisLabel = ",",
       description =
           "A class to write to CLASS.jsonl, with its subclasses. Repeatable. Default: every class.")
   List<String> classNames = new ArrayList<>();

@@ -95,11 +95,16 @@ final class JsonArguments {
     if (tree instanceof Map<?, ?> arguments && arguments.keySet().equals(Set.copyOf(names))) {
       return names.stream().map(arguments::get).toList();
     }
+    List<String> missingNames =
+        tree instanceof Map<?, ?> members
+            ? names.stream().filter(name -> !members.containsKey(name)).toList()
+            : List.of();
     throw new IllegalArgumentException(
         "expected a JSON array of "
             + names.size()
             + " arguments, or an object with the members "
-            + names);
+            + names
+            + (missingNames.isEmpty() ? "" : "; the object lacks " + missingNames));
   }
 
   /** {@code resolvedTypes} are the parameter types of {@code method} in the target's class. */

@@ -9,6 +9,7 @@ import dev.tenure.client.RefusedException;
 import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.unit.ShardLayout;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class JsonListing {
 
   /** Throws {@link IllegalArgumentException} if a parameter of {@code request} is malformed. */
   JsonListing(RouteRequest request) {
+    // An ignored filter would return every id. A client may append the last two to all requests.
+    request.checkQueryParameters(
+        List.of("limit", "cursor", "unowned", "field", "value", "longs", "stack_trace"));
     String limitText = request.findQueryParameter("limit");
     if (limitText != null && !limitText.matches("[0-9]{1,9}")) {
       throw new IllegalArgumentException(

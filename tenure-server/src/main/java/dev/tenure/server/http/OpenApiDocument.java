@@ -6,6 +6,8 @@ import dev.tenure.core.schema.Schema;
 import dev.tenure.core.value.TreeSchemas;
 import dev.tenure.core.value.TreeSchemas.Direction;
 import dev.tenure.core.value.ValueType;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -101,9 +103,20 @@ final class OpenApiDocument {
       arguments.put(
           names.get(index), types.describeType(parameterTypes.get(index), Direction.INPUT));
     }
+    List<ObjectNode> argumentHolders = new ArrayList<>();
     if (!names.isEmpty()) {
-      operation
-          .putObject("requestBody")
+      argumentHolders.add(operation.putObject("requestBody"));
+    }
+    if (method.getExecutable() instanceof Method declared
+        && declared.getReturnType() != void.class) {
+      ObjectNode watch = addOperation(path + "/watch", "get", "watch", className, name + "_watch");
+      if (!names.isEmpty()) {
+        argumentHolders.add(
+            watch.withArray("/parameters").addObject().put("name", "arguments").put("in", "query"));
+      }
+    }
+    for (ObjectNode holder : argumentHolders) {
+      holder
           .put("required", true)
           .withObject("/content/application~1json")
           .putPOJO("schema", TreeSchemas.describeObject(arguments, names, false));

@@ -141,6 +141,8 @@ class TenureCommandIT {
           letters.stream().map(row -> row.replaceFirst("(\\S+) +(\\S+).*", "$1 $2")).toList();
 
       client.create(Account::new, "b");
+      assertThat(runCommand(1, "dead-letters retry --cluster data/cluster.json 0 abc"))
+          .contains("'abc' is not the id of a dead letter");
       runCommand(0, "dead-letters retry --cluster data/cluster.json " + names.get(0));
       runCommand(0, "dead-letters discard --cluster data/cluster.json " + names.get(1));
       assertThat(runCommand(1, "dead-letters retry --cluster data/cluster.json " + names.get(0)))

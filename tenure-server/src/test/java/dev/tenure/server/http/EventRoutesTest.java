@@ -73,6 +73,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
 import tools.jackson.databind.json.JsonMapper;
@@ -669,6 +670,26 @@ class EventRoutesTest {
   }
 
   @Test
+  void listingRefusesAnUnknownFilter() throws Exception {
+    assertResponse(
+        sendRequest(startClientRequest("/v1/contexts/Echo?email=x")),
+        400,
+        "unknown query parameter 'email=x'");
+  }
+
+  @Test
+  void openApiDocumentDescribesTheWatchOfEachMethodWithAResult() throws Exception {
+    JsonNode paths = JsonMapper.shared().readTree(fetchOpenApiDocument()).required("paths");
+    JsonNode watch = paths.required("/v1/contexts/Echo/{id}/subtract/watch").required("get");
+    JsonNode call = paths.required("/v1/contexts/Echo/{id}/subtract").required("post");
+
+    assertThat(watch.requiredAt("/parameters/1/content"))
+        .isEqualTo(call.requiredAt("/requestBody/content"));
+    assertThat(watch.at("/responses/200/content").has("text/event-stream")).isTrue();
+    assertThat(paths.has("/v1/contexts/Echo/watch")).isFalse();
+  }
+
+  @Test
   void openApiDocumentIsValidAndOmitsWhatIsNotCallable() throws Exception {
     SwaggerParseResult result = new OpenAPIV3Parser().readContents(fetchOpenApiDocument());
 
@@ -772,6 +793,8 @@ class EventRoutesTest {
       textBlock =
           """
           Echo/e1/subtract   | [1]                                    | 400 | [minuend, subtrahend]
+          Echo/e1/subtract   | {"minuend": 1, "subtrahent": 2}        | 400 | the object lacks [subtrahend]
+          Echo/e1/echoDate   | ["1/8/2027"]                           | 400 | expected LocalDate in ISO 8601
           Echo/e1/subtract   | [1, 2.5]                               | 400 | subtrahend: expected int, got 2.5
           Echo/e1/subtract   | [1, 5000000000]                        | 400 | subtrahend: expected int
           Echo/e1/subtract   | [1, null]                              | 400 | expected int, got null

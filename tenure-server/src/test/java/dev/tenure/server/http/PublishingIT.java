@@ -6,6 +6,7 @@ import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.Subscription;
 import dev.tenure.client.TenureClient;
+import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.TestApplication;
 import dev.tenure.server.local.LaunchSettings;
 import dev.tenure.server.local.LocalCluster;
@@ -40,6 +41,7 @@ class PublishingIT {
   @AutoClose private LocalCluster cluster;
   @AutoClose private ClusterHttpClient http;
   @AutoClose private TenureClient client;
+  private OpenApiValidator pollValidator;
 
   /** The first deliveries of one subscription. */
   private static final class Deliveries {
@@ -73,6 +75,11 @@ class PublishingIT {
           });
     }
     waitUntil(() -> sendRequest("PUT", PATH).statusCode() == 200);
+    pollValidator =
+        new OpenApiValidator(
+            OpenApiDocument.describeApplication(ApplicationLoader.loadJar(jar).getSchema())
+                .toString(),
+            "/v1/topics/{topic}/subscriptions/{name}/poll");
   }
 
   @Test
@@ -144,6 +151,7 @@ class PublishingIT {
         sendRequest("POST", PATH + "/poll?limit=6&wait_seconds=1&lease_seconds=5");
     assertThat(response.statusCode()).as(response.body()).isIn(200, 502);
     if (response.statusCode() == 200) {
+      pollValidator.assertValidResponse(response);
       JsonNode body = JsonMapper.shared().readTree(response.body());
       int messageCount = body.path("messages").size();
       assertThat(messageCount).isLessThanOrEqualTo(6);

@@ -127,7 +127,8 @@ class BackupIT {
         .containsExactlyInAnyOrderElementsOf(sectionIds);
     assertThat(listOverHttp(descriptor, "Section")).containsExactlyInAnyOrderElementsOf(sectionIds);
 
-    runTenure(0, "export", "--backup", backup, "--class", "Section", directory.resolve("json"));
+    runTenure(
+        0, "export", "--backup", backup, "--class", "Course, Section", directory.resolve("json"));
     String name = "Section/" + sectionIds.getFirst();
     assertThat(runTenure(0, "inspect", "--cluster", descriptor, name, "--json").strip())
         .isEqualTo(Files.readAllLines(directory.resolve("json/Section.jsonl")).getFirst());

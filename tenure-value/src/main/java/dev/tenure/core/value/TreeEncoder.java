@@ -4,6 +4,8 @@ import dev.tenure.core.unit.ContextKey;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAmount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -155,7 +157,10 @@ public final class TreeEncoder {
     Object value =
         codec.isInstance(tree) ? tree : scalarParser.parseScalar(tree, codec.getType().rawClass());
     if (value == null) {
-      throw createMismatch(codec.getType(), tree);
+      boolean isTime =
+          Temporal.class.isAssignableFrom(codec.getType().rawClass())
+              || TemporalAmount.class.isAssignableFrom(codec.getType().rawClass());
+      throw createMismatch(codec.getType() + (isTime ? " in ISO 8601" : ""), tree);
     }
     return value;
   }
