@@ -29,13 +29,37 @@ Three nodes keep exactly the share that they would have in a cluster founded on 
 
 A quarter of the scenario seeds add shards under their faults.
 
+## Proposals
+A founder cannot tell a first start from a wiped disk, so it waits for all the others. One that is lost or damaged then blocks the shard.
+
+| option | verdict |
+| --- | --- |
+| The addition names the founders' process incarnations, which vote at once | Sound, and not built. It fails if one founder is lost and another restarts, so the operator would stay. It also needs a new report and map format |
+| Found a stalled shard again in a later generation, until it opens | Rejected on paper. The replaced founders may have a leader. A node with a stale map can ask it about an attempt, or a backup can copy its empty store, and it confirms its term with its own majority |
+| **Found it again, but only while it cannot have had a leader** | Chosen |
+
+An added shard starts as a *proposal*: its founders verify each other, and do not campaign. The controller *confirms* it once all report a durable verification, or replaces it after 5 s by a proposal of a later generation.
+The metadata log orders the two, so at most one generation is ever confirmed, and no other has a leader or an entry. A higher generation empties a replica, as after a forced recovery, which also clears a damaged one.
+No founder skips its verification, so nothing depends on the age of a message. No byte of a format changed: a proposal is an assignment of version 0, and its generations are a reserved range that fences nothing.
+The cost is one more sweep before the first election.
+
+| trap | rule | test in `LostFounderTest` or `ProposalPlannerTest` |
+| --- | --- | --- |
+| Founders that are cut off elect a leader, and are replaced | No campaign with an empty log, unless the map has confirmed that generation | `replacedFoundersNeverElectALeader` |
+| An old disk and delayed maps revive a replaced proposal | The same, and every founder is verified | `diskAndMapsOfAReplacedProposalLoseNoWrite` |
+| Old reports confirm new founders | A report counts only in the proposal's generation | `reportsOfAnEarlierGenerationConfirmNothing` |
+| A founder loses its verification with its power | A report shows only a durable one | `founderWhoseVerificationIsNotDurableIsNotConfirmed` |
+| A confirmed founder reboots in term 0, and passes for wiped | Its stored epoch shows that it was verified | `confirmedFounderThatRebootsBeforeTheFirstElectionCanBeDeclaredIntact` |
+| A recovered map has a proposal that a lost map decided | It is neither confirmed, replaced nor edited | `recoveredMapNeitherConfirmsNorReplacesAProposal` |
+
+The first version demanded three founders. `lists` 5123244 drained one of four nodes and lost another, and waited for ever. Two now suffice after 15 s.
+
 ## What failed
 - **Founding needs all replicas.** 12 of the first 400 seeds left an added shard without a leader, because a founder was lost or had a damaged log. Declaring the survivors intact, and an automatic forced recovery, were rejected on paper: with the second, a node that is paused
-  just as the order arrives would later supersede a shard with data. **So the limit stays:** such a shard needs `tenure recover`, and the scenarios' operator runs it.
+  just as the order arrives would later supersede a shard with data. For a while such a shard needed `tenure recover`, which the scenarios' operator ran. [Proposals](#proposals) ended that.
 - **Voting at once lost a write.** In ff4bd826, which was reverted, a founder started as verified if its process had received a poll with a map from before the addition. That proves the age of the poll, not of the process.
   A node that restarts without its data can get such a poll from a deposed controller, and then a stale map in which the shard is still founding. It then votes with an empty log, although it had acknowledged entries.
   That case was seen in the design and dismissed as too unlikely. 4,950 seeds and the scripted tests passed, and an independent review reproduced the loss.
-  A sound version needs the addition itself to name the process incarnations that may vote at once. That is not built.
 - **Clients switched at once.** Two thirds of the requests met cold code and empty caches, and 1,446 were refused. The shift now takes 20 s.
 - **The balancer evened out the sizes** of full and empty shards, and broke the cells. It now waits for the redistribution.
 - **Which contexts were placed by hash** is stored nowhere. One in 12 of the students with a single department is beside it by chance, and one in 12 of the sections hashes to its department's shard. The plan decides by class.
@@ -51,7 +75,7 @@ A quarter of the scenario seeds add shards under their faults.
 The second history passed the checker. Its backup restored onto 3 nodes with an equal export.
 
 ## What stands in the way
-- The loss of one founder of an added shard needs an operator, as above.
+- An added shard still needs `tenure recover` if its founder is lost before the cluster is finalized at version 8, or if the metadata group is recovered while the shard is proposed.
 - The rate of a cluster that grew from 3 to 40 machines, against one founded on 40, is not part of these measurements.
 - Nodes that join one by one get no cells: in the model, 3 nodes grow to 40 with 66 shards, 145 replica moves, and 5 to 10 peers each.
 - A node fetches an uncached context through the directory, which takes two round trips and loads the founding's shards. It could ask the default shard first, for classes that live there.

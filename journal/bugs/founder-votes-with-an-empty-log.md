@@ -5,6 +5,6 @@ An independent review found it in ff4bd826, minutes after that commit; no releas
 **Cause.** A process that was polled before a shard existed counted its replica as new, and voted without asking the others. Nothing tied the poll to the process.
 A node with an old disk that received one delayed poll and one stale map elected a lagging replica, and an acknowledged write was truncated.
 
-**Fix.** 2301987a verifies every founder again. So the loss of a founder while a shard is added needs `recover`; [adding shards](../adding-shards.md) has the next step.
+**Fix.** 2301987a verifies every founder again. A shard whose founder is lost is now [proposed again](../adding-shards.md#proposals).
 
 **Test.** `StaleFoundingTest`.

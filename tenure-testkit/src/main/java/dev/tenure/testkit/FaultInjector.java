@@ -2,7 +2,6 @@ package dev.tenure.testkit;
 
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Scheduler;
-import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.testkit.simulation.Packet;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedDisk.Health;
@@ -58,7 +57,6 @@ public final class FaultInjector {
   private final Counters counters = new Counters();
   private Scheduler.Cancellable nextRandomFault = () -> {};
   private boolean hasUnprovenDisk;
-  private boolean hasRequestedShards;
 
   /** Creates an injector whose faults last from 5 ms to {@code maxFaultDuration}, log-uniformly. */
   public FaultInjector(SimulatedCluster cluster, Duration maxFaultDuration) {
@@ -115,7 +113,6 @@ public final class FaultInjector {
 
   /** Asks the cluster for a few more shards. The request is lost without a metadata leader. */
   public void addShards() {
-    hasRequestedShards = true;
     operator.addShards();
   }
 
@@ -129,19 +126,6 @@ public final class FaultInjector {
     if (hasUnprovenDisk && !dataLossNode.isRunning()) {
       cluster.runFor(OPERATOR_DELAY);
       operator.declareDisksIntact(dataLossNode.getAddress());
-    }
-  }
-
-  /**
-   * Does what {@code tenure recover} does for each added shard that cannot start, because one of
-   * its first replicas has lost its node or disk while another has restarted. Call it after {@link
-   * #declareDisksIntactIfNeeded}.
-   */
-  public void recoverUnstartedShards() {
-    ShardLayout layout = cluster.getShardLayout();
-    if (hasRequestedShards || layout.openShardCount() < layout.shardCount()) {
-      cluster.runFor(OPERATOR_DELAY);
-      operator.recoverUnstartedShards(dataLossNode);
     }
   }
 

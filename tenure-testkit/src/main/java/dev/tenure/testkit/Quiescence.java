@@ -80,7 +80,7 @@ final class Quiescence {
       if (status == null
           || status.isRecovering()
           || status.term() != leader.term()
-          || status.commitIndex() != leader.lastIndex()) {
+          || status.appliedIndex() != leader.lastIndex()) {
         return "a replica on "
             + voter
             + " that is not current: "

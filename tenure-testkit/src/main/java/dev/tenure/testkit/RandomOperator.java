@@ -8,8 +8,6 @@ import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.testkit.history.Violation;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +15,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +22,6 @@ import org.slf4j.LoggerFactory;
 final class RandomOperator {
   private static final Logger LOG = LoggerFactory.getLogger(RandomOperator.class);
   private static final int MAX_MOVED_CONTEXTS = 4;
-  private static final Duration RECOVERY_DELAY = Duration.ofSeconds(3);
   private static final int MAX_JOIN_COUNT = 3;
   private static final int MAX_ADDED_SHARDS = 4;
 
@@ -128,35 +124,6 @@ final class RandomOperator {
       }
     }
     return false;
-  }
-
-  void recoverUnstartedShards(SimulatedNode dataLossNode) {
-    ClusterMap map = cluster.getMap();
-    List<Integer> shards =
-        IntStream.range(map.shardLayout().openShardCount(), map.getShardCount())
-            .filter(shard ->
-                cluster.findLeaderLoop(shard).isEmpty() && map.getAssignment(shard).isFounding())
-            .boxed()
-            .toList();
-    for (int shard : shards) {
-      SimulatedLoop survivor =
-          cluster.getLoops().stream()
-              .filter(loop ->
-                  loop.getReplicaStatus(shard) != null && !dataLossNode.getLoops().contains(loop))
-              .findFirst()
-              .orElseThrow();
-      LOG.info("Recovering the unstarted shard {} from {}", shard, survivor);
-      survivor.execute(() ->
-          Objects.requireNonNull(survivor.getNode().getReplicationHost())
-              .forceSoleMembership(shard));
-      cluster.awaitLeader(shard);
-    }
-    if (!shards.isEmpty()) {
-      cluster.runFor(RECOVERY_DELAY);
-      if (!new AdminConnection(cluster).reconcileShards().isEmpty()) {
-        throw new Violation("durability", "the recovery of unstarted shards reported damage");
-      }
-    }
   }
 
   private void declareReplicasIntact(int shard) {

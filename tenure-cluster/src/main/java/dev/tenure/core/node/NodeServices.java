@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Generations;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.placement.MapService;
 import dev.tenure.core.placement.PlacementService;
@@ -100,7 +101,7 @@ final class NodeServices implements ReplicationHost.Listener {
 
   private void recordRecoveries(ClusterMap map) {
     if (IntStream.range(0, map.getShardCount())
-        .anyMatch(shard -> map.getAssignment(shard).generation() > 0)) {
+        .anyMatch(shard -> Generations.isForced(map.getAssignment(shard).generation()))) {
       shards.recordRecoveredShard();
     }
   }
@@ -177,6 +178,12 @@ final class NodeServices implements ReplicationHost.Listener {
   public List<Address> getHosts(int group) {
     ClusterMap map = getMap();
     return map.hasShard(group) ? map.getAssignment(group).getHosts() : List.of();
+  }
+
+  @Override
+  public boolean permitsFirstElection(int group, long generation) {
+    ClusterMap map = getMap();
+    return map.hasShard(group) && map.getAssignment(group).permitsFirstElection(generation);
   }
 
   @Override

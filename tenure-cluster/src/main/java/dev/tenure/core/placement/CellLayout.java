@@ -84,9 +84,13 @@ final class CellLayout {
    */
   static ClusterMap addShards(ClusterMap map, int shardCount) {
     List<Assignment> existing = map.assignments().subList(1, map.assignments().size());
-    return map.withAddedShards(
+    List<Assignment> added =
         new CellLayout(map.getActiveMembers(), map.replicationFactor(), existing)
-            .assignShards(shardCount - existing.size(), map.version() + 1));
+            .assignShards(shardCount - existing.size(), map.version() + 1);
+    if (map.activeVersion() >= ProposalPlanner.MIN_CLUSTER_VERSION) {
+      added.replaceAll(Assignment::toProposal);
+    }
+    return map.withAddedShards(added);
   }
 
   private void formCells(List<Address> processes) {

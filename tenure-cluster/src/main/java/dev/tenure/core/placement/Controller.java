@@ -50,6 +50,7 @@ public final class Controller {
   private final Replica replica;
   private final ControllerOptions options;
   private final ClusterMonitor monitor = new ClusterMonitor();
+  private final ProposalPlanner proposals = new ProposalPlanner();
   private final Queue<Address> unpolledProcesses = new ArrayDeque<>();
   private final Queue<Consumer<OptionalLong>> commitCallbacks = new ArrayDeque<>();
 
@@ -192,6 +193,7 @@ public final class Controller {
 
   private void finishSweep() {
     MapDraft draft = createDraft();
+    proposals.planProposals(draft, uptimeNs);
     if (uptimeNs >= balancerResumeNs) {
       SweepPlanner.planSweep(draft, options, maps::sendMessage);
     } else {
@@ -245,7 +247,7 @@ public final class Controller {
       if (nextMap.getAssignment(shard).generation()
           != previousMap.getAssignment(shard).generation()) {
         nextMap.members().forEach(member -> affectedNodes.add(member.address()));
-      } else if (nextMap.getAssignment(shard).version() == nextMap.version()) {
+      } else if (!nextMap.getAssignment(shard).equals(previousMap.getAssignment(shard))) {
         affectedNodes.addAll(previousMap.getAssignment(shard).getHosts());
         affectedNodes.addAll(nextMap.getAssignment(shard).getHosts());
       }

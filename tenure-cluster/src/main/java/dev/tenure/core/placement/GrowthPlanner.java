@@ -9,10 +9,11 @@ import java.util.stream.IntStream;
 /**
  * Adds shards to a cluster that has outgrown them. See journal/adding-shards.md.
  *
- * <p>An added shard passes through three maps, and every member that has not timed out installs
- * each before the next: one that lists it as <em>founding</em>, one in which it is not and so
- * installs the application, and one that <em>opens</em> it to contexts. So a backup cannot miss a
- * shard with contexts, and a recovered map lacks at most shards that never had any.
+ * <p>Once {@link ProposalPlanner} has confirmed it, an added shard passes through three maps, and
+ * every member that has not timed out installs each before the next: one that lists it as
+ * <em>founding</em>, one in which it is not and so installs the application, and one that
+ * <em>opens</em> it to contexts. So a backup cannot miss a shard with contexts, and a recovered map
+ * lacks at most shards that never had any.
  */
 final class GrowthPlanner {
   /** A loop that leads more than this many times the mean limits the rate to under 80%. */

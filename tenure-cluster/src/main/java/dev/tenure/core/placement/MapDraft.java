@@ -187,11 +187,20 @@ final class MapDraft {
 
   /** Changes the assignment of {@code shard}, and counts the change under {@code counterName}. */
   void setAssignment(int shard, Assignment assignment, String counterName) {
+    replaceShard(shard, map.withAssignment(shard, assignment), counterName);
+  }
+
+  /** Like {@link #setAssignment}, for an {@code assignment} that remains a founding. */
+  void setFounding(int shard, Assignment assignment, String counterName) {
+    replaceShard(shard, map.withUnstampedAssignment(shard, assignment), counterName);
+  }
+
+  private void replaceShard(int shard, ClusterMap newMap, String counterName) {
     for (Address host : map.getAssignment(shard).getHosts()) {
       getAssignedShards(host).remove(shard);
       getMovingShards(host).remove(shard);
     }
-    map = map.withAssignment(shard, assignment);
+    map = newMap;
     indexShard(shard);
     counters.increment(counterName);
   }

@@ -163,6 +163,8 @@ public final class MapEdits {
         report.replicas().stream()
             .filter(replica ->
                 map.hasShard(replica.shard())
+                    // An edit would confirm founders that a lost map may have replaced.
+                    && !map.getAssignment(replica.shard()).isProposed()
                     && !map.getAssignment(replica.shard()).isHostedBy(member.address())
                     && report.mapVersion() >= map.getAssignment(replica.shard()).version())
             .toList();

@@ -9,6 +9,7 @@ import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.Generations;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.placement.ClusterMessage.Admit;
 import dev.tenure.core.placement.ClusterMessage.Join;
@@ -217,7 +218,7 @@ public final class MapService {
     SortedSet<Address> peers = map.getPeers(getSelf().address());
     // A host that missed a forced recovery must learn of it even while the survivor is down.
     map.assignments().stream()
-        .filter(assignment -> assignment.generation() > 0)
+        .filter(assignment -> Generations.isForced(assignment.generation()))
         .forEach(assignment -> peers.addAll(assignment.getHosts()));
     peers.remove(getSelf().address());
     gossipPeers = peers.isEmpty() ? getMetadataHosts(map) : List.copyOf(peers);

@@ -88,6 +88,9 @@ final class Reconciler {
     }
     Assignment assignment = map.getAssignment(shard);
     replication.requireGeneration(shard, assignment.generation(), assignment.getHosts());
+    if (assignment.isProposed() && map.getMetadataGeneration() == 0) {
+      replication.setFounders(shard, assignment.generation(), assignment.replicas());
+    }
     GroupStatus status = replication.getStatus(shard);
     if (status == null || !status.isLeader()) {
       handovers.forgetShard(shard);
@@ -203,7 +206,7 @@ final class Reconciler {
     if (status.isLeader()) {
       return Role.LEADER;
     }
-    if (status.isRecovering() || !status.voters().contains(self)) {
+    if (!status.isDurablyVerified() || !status.voters().contains(self)) {
       return Role.CATCHING_UP;
     }
     return status.leader() == null || self.equals(status.leader())

@@ -8,6 +8,7 @@ import dev.tenure.core.environment.Counters;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.ClusterVersion;
+import dev.tenure.core.map.Generations;
 import dev.tenure.core.map.Member;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.placement.ClusterMessage.Split;
@@ -31,6 +32,7 @@ final class ClusterModel {
       new ControllerOptions(Duration.ofMinutes(1), true, 64 << 20);
 
   private static final int MAX_SWEEPS = 500;
+  private static final long SWEEP_NS = Duration.ofSeconds(1).toNanos();
 
   final Counters counters = new Counters();
   final Set<Address> silentNodes = new HashSet<>();
@@ -43,6 +45,8 @@ final class ClusterModel {
 
   final List<Split> splits = new ArrayList<>();
   private final Map<Address, Long> mapVersions = new HashMap<>();
+  private final ProposalPlanner proposals = new ProposalPlanner();
+  private long uptimeNs;
   ClusterMap map;
   long minGoalVersion;
   long maxGoalVersion = Long.MAX_VALUE;
@@ -98,6 +102,8 @@ final class ClusterModel {
   /** Runs one sweep, and returns whether it changed the map. */
   boolean runSweep() {
     MapDraft draft = new MapDraft(map, createView(), counters);
+    uptimeNs += SWEEP_NS;
+    proposals.planProposals(draft, uptimeNs);
     SweepPlanner.planSweep(draft, OPTIONS, (_, split) -> splits.add(split));
     boolean isChanged = !draft.getMap().equals(map);
     if (isChanged) {
@@ -150,7 +156,7 @@ final class ClusterModel {
         storageLimitsBytes.getOrDefault(node, Long.MAX_VALUE));
   }
 
-  private ClusterView createView() {
+  ClusterView createView() {
     Map<Address, Member> responsiveMembers = new HashMap<>();
     map.members()
         .forEach(member ->
@@ -170,6 +176,14 @@ final class ClusterModel {
     Assignment assignment = map.getAssignment(shard);
     List<Address> liveNodes =
         assignment.replicas().stream().filter(node -> !silentNodes.contains(node)).toList();
+    long term = Generations.getFirstTerm(assignment.generation());
+    if (assignment.isProposed()) {
+      return liveNodes.stream()
+          .map(node ->
+              new ReplicaReport(
+                  node, shard, Role.LEADERLESS, term, 0, 0, 0, 0, false, 0, 0, 0, new TreeMap<>()))
+          .toList();
+    }
     if (2 * liveNodes.size() <= assignment.replicas().size()) {
       return List.of();
     }

@@ -2,6 +2,7 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.log.DiskHealth;
+import dev.tenure.core.map.Generations;
 import dev.tenure.core.replication.RaftMessage.VotePending;
 import dev.tenure.core.replication.RaftMessage.VoteReply;
 import dev.tenure.core.replication.RaftMessage.VoteRequest;
@@ -57,7 +58,7 @@ final class Election {
       }
       return;
     }
-    if (group.store.getTerm() == 0 && campaign == null) {
+    if (isBeforeFirstElection() && campaign == null) {
       boolean isPreferred = group.log.getMembership().voters().getFirst().equals(getLocalAddress());
       if (isPreferred || ++bootstrapTicks >= Ticks.PREFERRED_LEADER_TIMEOUT) {
         startPreVote();
@@ -212,8 +213,15 @@ final class Election {
         });
   }
 
+  private boolean isBeforeFirstElection() {
+    long term = group.store.getTerm();
+    return term == Generations.getFirstTerm(Generations.getGeneration(term))
+        && group.log.getLastIndex() == 0;
+  }
+
   private boolean canCampaign() {
     return group.store.isVerified()
+        && !group.isAwaitingConfirmation()
         && !group.applier.isRestoring()
         && group.host.sharedLog().getHealth() == DiskHealth.HEALTHY
         && group.log.getMembership().voters().contains(getLocalAddress());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isLeader whether this replica leads and its state machine has been told so
  * @param isRecovering whether it has yet to show that it holds all that it ever acknowledged
+ * @param isDurablyVerified whether it has shown that, and has synced the record that says so
  * @param isCaughtUp whether it leads, or holds all that its leader last reported as committed
  * @param voters the voters of the last membership known to be committed; empty on a new joiner
  * @param membershipIndex the log index at which that membership was recorded, which orders reports
@@ -29,6 +30,7 @@ public record GroupStatus(
     @Nullable Address leader,
     boolean isLeader,
     boolean isRecovering,
+    boolean isDurablyVerified,
     boolean isCaughtUp,
     List<Address> voters,
     List<Address> learners,
@@ -38,5 +40,6 @@ public record GroupStatus(
     long lastTerm,
     long lastIndex,
     long commitIndex,
+    long appliedIndex,
     Map<Address, Long> lagByMember,
     @Nullable String problem) {}

@@ -96,6 +96,12 @@ final class RaftGroup {
     return getLeaderAddress() == null && election.isWaitingForMajority();
   }
 
+  /** Returns whether this founder must not campaign yet. Any entry proves an earlier election. */
+  boolean isAwaitingConfirmation() {
+    return log.getLastIndex() == 0
+        && !host.directory().permitsFirstElection(id, Generations.getGeneration(store.getTerm()));
+  }
+
   /** Returns whether the log has every entry whose effects its fuzzy snapshot may include. */
   private boolean isExact() {
     return repair.isSnapshotUnloaded()
@@ -112,6 +118,7 @@ final class RaftGroup {
         getLeaderAddress(),
         leader != null && leader.isEstablished(),
         !store.isVerified(),
+        store.isDurablyVerified(),
         !applier.isRestoring() && (follower == null ? leader != null : follower.isCaughtUp()),
         membership.voters(),
         membership.learners(),
@@ -121,6 +128,7 @@ final class RaftGroup {
         lastPosition.term(),
         lastPosition.index(),
         commitIndex,
+        applier.getAppliedIndex(),
         leader == null ? Map.of() : leader.getLagByMember(),
         monitor.describeProblem());
   }
@@ -276,6 +284,18 @@ final class RaftGroup {
     repair.recordLoss(LogPosition.START, Map.of());
     applier.clearState();
     recovery.addContacts(contacts);
+  }
+
+  /** See {@link ReplicationHost#setFounders}. */
+  void setFounders(long generation, List<Address> founders) {
+    if (generation == Generations.getGeneration(store.getTerm())
+        && log.getLastIndex() == 0
+        && log.getMembership().voters().isEmpty()
+        && !repair.isDamaged()) {
+      Membership membership = new Membership(founders, List.of(), 0);
+      resetLog(
+          new Checkpoint(LogPosition.START, membership, null, host.sharedLog().getOpenSequence()));
+    }
   }
 
   /** The summary tells a later start that a gap before it hides no entry of this replica. */

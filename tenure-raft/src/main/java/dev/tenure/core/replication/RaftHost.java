@@ -88,6 +88,15 @@ final class RaftHost implements ReplicationHost {
   }
 
   @Override
+  public void setFounders(int group, long generation, List<Address> founders) {
+    requireDistinctMembers(founders);
+    RaftGroup replica = groups.get(group);
+    if (replica != null) {
+      replica.setFounders(generation, founders);
+    }
+  }
+
+  @Override
   public void joinGroup(int group, List<Address> peers) {
     hostGroup(group, Membership.UNKNOWN, peers);
   }

@@ -217,11 +217,11 @@ final class Recovery {
     if (group.store.getTrust() != Trust.UNVERIFIED) {
       return group.store.getTrust();
     }
-    // A founder may have voted, and have lost power before its first entry.
+    // A verified founder may have lost power before its first term or entry.
     boolean isVerifiedFounder =
         group.store.epochs.wasEverVerified() && !group.log.getMembership().voters().isEmpty();
-    return isCreatedEmpty
-            || (group.repair.getStoredPosition().equals(LogPosition.START) && !isVerifiedFounder)
+    return !isVerifiedFounder
+            && (isCreatedEmpty || group.repair.getStoredPosition().equals(LogPosition.START))
         ? Trust.EMPTY
         : Trust.UNVERIFIED;
   }

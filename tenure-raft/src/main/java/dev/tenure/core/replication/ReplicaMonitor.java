@@ -28,7 +28,8 @@ final class ReplicaMonitor {
   }
 
   void onTick() {
-    leaderlessTicks = group.getLeaderAddress() == null ? leaderlessTicks + 1 : 0;
+    boolean lacksLeader = group.getLeaderAddress() == null && !group.isAwaitingConfirmation();
+    leaderlessTicks = lacksLeader ? leaderlessTicks + 1 : 0;
     if (group.getLeaderRole() != null || group.log.getDurableIndex() >= targetIndex) {
       targetIndex = leaderCommitIndex;
       laggingTicks = 0;

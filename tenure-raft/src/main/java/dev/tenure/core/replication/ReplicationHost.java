@@ -49,6 +49,13 @@ public interface ReplicationHost {
   void createGroup(int group, List<Address> initialMembers);
 
   /**
+   * Gives the local replica its first membership, if {@link #requireGeneration} or a peer has
+   * emptied it for {@code generation}. Every founder of that generation must pass the same {@code
+   * founders}, and the group then starts as after {@link #createGroup}.
+   */
+  void setFounders(int group, long generation, List<Address> founders);
+
+  /**
    * Hosts an empty replica of an existing group, unless the group is hosted already: a future
    * member, or a member whose disk was wiped. {@code peers} are the probable members. Messages for
    * a group that is not hosted are dropped.

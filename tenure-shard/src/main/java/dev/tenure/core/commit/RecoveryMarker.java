@@ -19,8 +19,9 @@ public final class RecoveryMarker {
   private RecoveryMarker() {}
 
   public static boolean isFenced(UnitStore store, long term) {
-    return Generations.getGeneration(term)
-        > CounterCodec.decode(store.getValue(SystemContexts.RESTORE, KEY));
+    long generation = Generations.getGeneration(term);
+    return Generations.isForced(generation)
+        && generation > CounterCodec.decode(store.getValue(SystemContexts.RESTORE, KEY));
   }
 
   /** Lets the leaders after {@code term} serve, until the next forced recovery. */

@@ -189,7 +189,6 @@ public final class Scenario<C> {
         random.nextInt(EXPIRY_SEED_INTERVAL) == 0 ? injector.takeDelayedRequests() : List.of();
     injector.healFaults();
     injector.declareDisksIntactIfNeeded();
-    injector.recoverUnstartedShards();
     awaitSessions();
     cluster.runUntilSettled();
     recorder.resolveUnknownOutcomes();

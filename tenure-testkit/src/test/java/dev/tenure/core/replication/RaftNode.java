@@ -71,6 +71,11 @@ final class RaftNode implements ReplicationHost.Listener {
   }
 
   @Override
+  public boolean permitsFirstElection(int group, long generation) {
+    return true;
+  }
+
+  @Override
   public List<Address> getSeeds() {
     return seeds;
   }

@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param replicas the intended voters, starting with the preferred leader, each in another process
  * @param retiring former replicas that the Raft group may still count as voters, and that therefore
  *     keep their data; empty unless the shard is moving
- * @param version the version of the map in which this assignment last changed
+ * @param version the version of the map in which this assignment last changed; or a lower constant
+ *     while it {@link #isProposed} or {@link #isFounding}
  * @param handoverVersion the version of the map that last chose the preferred leader, even if it
  *     chose the same one again
- * @param generation that of the shard's last forced recovery, or 0; see {@link
+ * @param generation that of the shard's last forced recovery or repeated proposal, or 0; see {@link
  *     dev.tenure.core.map.Generations}
  */
 public record Assignment(
@@ -23,6 +24,8 @@ public record Assignment(
     long version,
     long handoverVersion,
     long generation) {
+  private static final long PROPOSED_VERSION = 0;
+
   public Assignment {
     replicas = List.copyOf(replicas);
     retiring = List.copyOf(retiring);
@@ -40,7 +43,29 @@ public record Assignment(
    * it from an empty state. Afterwards, a shard that has lost every disk refuses work.
    */
   public boolean isFounding() {
-    return version == ClusterMap.FOUNDING_VERSION;
+    return version <= ClusterMap.FOUNDING_VERSION;
+  }
+
+  /**
+   * Returns whether the founders of this added shard must not elect a leader yet, because the
+   * controller may still replace them.
+   */
+  public boolean isProposed() {
+    return version == PROPOSED_VERSION;
+  }
+
+  /** Returns whether replicas of {@code replicaGeneration} may elect the shard's first leader. */
+  public boolean permitsFirstElection(long replicaGeneration) {
+    return !isProposed() && replicaGeneration >= generation;
+  }
+
+  public Assignment toProposal() {
+    return new Assignment(replicas, retiring, PROPOSED_VERSION, handoverVersion, generation);
+  }
+
+  public Assignment toConfirmedFounding() {
+    return new Assignment(
+        replicas, retiring, ClusterMap.FOUNDING_VERSION, handoverVersion, generation);
   }
 
   /** Returns every node that holds a replica, and so may lead the shard. */

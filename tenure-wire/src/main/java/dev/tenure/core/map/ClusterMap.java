@@ -266,15 +266,20 @@ public record ClusterMap(
   }
 
   private ClusterMap stampAssignment(int shard, Assignment assignment, long handoverVersion) {
-    List<Assignment> newAssignments = new ArrayList<>(assignments);
-    newAssignments.set(
-        shard + 1,
+    return withUnstampedAssignment(
+        shard,
         new Assignment(
             assignment.replicas(),
             assignment.retiring(),
             version + 1,
             handoverVersion,
             assignment.generation()));
+  }
+
+  /** Returns the map with {@code assignment}, which keeps its version and so its founding state. */
+  public ClusterMap withUnstampedAssignment(int shard, Assignment assignment) {
+    List<Assignment> newAssignments = new ArrayList<>(assignments);
+    newAssignments.set(shard + 1, assignment);
     return withPlacement(members, newAssignments);
   }
 
