@@ -133,6 +133,20 @@ class DataDirectoryTest {
     }
   }
 
+  @Test
+  void formatFollowsTheActiveVersionAndNeverDecreases() throws IOException {
+    try (DataDirectory directory = new DataDirectory(parent)) {
+      directory.upgradeFormat(ClusterVersion.OLDEST);
+      assertThat(parent.toFile().list()).containsOnly("format-7");
+      directory.upgradeFormat(ClusterVersion.LATEST);
+    }
+    try (DataDirectory directory = new DataDirectory(parent)) {
+      directory.upgradeFormat(ClusterVersion.OLDEST);
+    }
+
+    assertThat(parent.toFile().list()).containsOnly("format-8");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "log-0, rw-------",

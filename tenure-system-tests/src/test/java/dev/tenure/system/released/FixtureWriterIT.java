@@ -1,9 +1,7 @@
 package dev.tenure.system.released;
 
-import static dev.tenure.client.TenureClient.asContext;
 import static dev.tenure.system.Commands.runTenure;
 import static dev.tenure.system.released.ReleasedCluster.INVENTORY;
-import static dev.tenure.system.released.ReleasedCluster.LEDGER;
 import static dev.tenure.system.released.ReleasedCluster.NODE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,13 +104,7 @@ class FixtureWriterIT {
   private static String createState(TenureClient client, Path descriptor) throws IOException {
     client.create(Inventory::new, "inventory");
     client.call(INVENTORY, Inventory::fillFields);
-    client.create(Inventory.Ledger::new, "ledger");
-    for (int index = 0; index < ReleasedCluster.ACCOUNT_COUNT; index++) {
-      client.call(
-          LEDGER,
-          Inventory.Ledger::addAccount,
-          asContext(client.create(Inventory.Account::new, String.valueOf(index))));
-    }
+    ReleasedCluster.createAccounts(client);
     for (int shard = 0; shard < 3; shard++) {
       runTenure(
           0, "move", "context", "--cluster", descriptor, "--to-shard", shard, "Part/part" + shard);

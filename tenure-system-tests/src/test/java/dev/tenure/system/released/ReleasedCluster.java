@@ -52,6 +52,16 @@ final class ReleasedCluster {
     return channel;
   }
 
+  static void createAccounts(TenureClient client) {
+    client.create(Inventory.Ledger::new, "ledger");
+    for (int index = 0; index < ACCOUNT_COUNT; index++) {
+      client.call(
+          LEDGER,
+          Inventory.Ledger::addAccount,
+          TenureClient.asContext(client.create(Inventory.Account::new, String.valueOf(index))));
+    }
+  }
+
   static Ref<Inventory.Account> getAccount(int index) {
     return Ref.of(Inventory.Account.class, String.valueOf(index % ACCOUNT_COUNT));
   }

@@ -191,7 +191,7 @@ class ReleasedClusterIT {
   }
 
   /** Checks that each transfer is atomic and has one receipt, and returns their ids. */
-  private static List<Integer> checkTransfers(TenureClient client) throws InterruptedException {
+  static List<Integer> checkTransfers(TenureClient client) throws InterruptedException {
     while (true) {
       List<Statement> statements =
           IntStream.range(0, ReleasedCluster.ACCOUNT_COUNT)

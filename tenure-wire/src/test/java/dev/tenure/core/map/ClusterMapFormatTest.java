@@ -1,6 +1,7 @@
 package dev.tenure.core.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
@@ -30,6 +31,30 @@ class ClusterMapFormatTest {
 
     assertThat(map.recoveredVersion()).isEqualTo(MAP.version());
     assertRoundTrip(map, 3);
+  }
+
+  @Test
+  void activeVersionSurvivesEditsInFormatFive() {
+    ClusterMap map =
+        MAP.withActiveVersion(8)
+            .withAddedShards(List.of(ASSIGNMENT))
+            .withAllShardsOpen()
+            .withRecovery(ClusterMap.METADATA_SHARD, 5, NODE)
+            .withUnacknowledgedRemoval()
+            .withNextVersion()
+            .withMember(MEMBER);
+
+    assertThat(map.activeVersion()).isEqualTo(8);
+    assertRoundTrip(map, 5);
+    assertRoundTrip(map.withActiveVersion(7), 4);
+  }
+
+  @Test
+  void mapOfALaterVersionIsRefusedByName() {
+    byte[] encoded = MAP.withActiveVersion(ClusterVersion.LATEST + 1).encode();
+
+    assertThatThrownBy(() -> ClusterMap.readFrom(new ByteReader(encoded)))
+        .hasMessageContaining("active version is " + (ClusterVersion.LATEST + 1));
   }
 
   private static void assertRoundTrip(ClusterMap map, int expectedFormatVersion) {
