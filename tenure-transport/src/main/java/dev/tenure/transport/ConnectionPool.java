@@ -131,12 +131,13 @@ final class ConnectionPool implements WritePacer.Host {
   void raiseActiveVersion(int version) {
     if (version > activeVersion) {
       activeVersion = version;
-      connector.closeInvalidConnections(handshake -> handshake.isValidInVersion(version));
+      connector.closeInvalidConnections(Handshake::hasValidVersion);
     }
   }
 
   Handshake createHandshake() {
-    return new Handshake(credentials, localAddress, mesh.getLoopCount(), clusterId, activeVersion);
+    return new Handshake(
+        credentials, localAddress, mesh.getLoopCount(), clusterId, () -> activeVersion);
   }
 
   /** Returns the array in which all connections decode their input. */

@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -46,7 +47,7 @@ final class Handshake {
   /** The version that last changed the layout of these frames. */
   static final int WIRE_VERSION = 7;
 
-  static final String VERSION_MARKER = "tenure";
+  private static final String VERSION_MARKER = "tenure";
 
   private static final int NONCE_BYTES = 16;
   private static final int SIGNATURE_BYTES = 32;
@@ -70,7 +71,7 @@ final class Handshake {
   private final Address localAddress;
   private final int localLoopCount;
   private final long localClusterId;
-  private final int activeVersion;
+  private final IntSupplier activeVersion;
   private final ByteWriter transcript = new ByteWriter();
   private State state = State.EXPECTING_HELLO;
   private Role initiatorRole;
@@ -79,7 +80,9 @@ final class Handshake {
   private Address remoteAddress;
   private int remoteLoopCount = 1;
   private long remoteClusterId = ClusterMap.NO_CLUSTER;
-  private int remoteVersion = WIRE_VERSION;
+
+  /** The newest version of the other end's build, from its first frame on. */
+  private int remoteVersion = Integer.MAX_VALUE;
 
   /** Creates the acceptor's end, unless {@link #createHello} is called next. */
   Handshake(
@@ -87,7 +90,7 @@ final class Handshake {
       Address localAddress,
       int localLoopCount,
       long localClusterId,
-      int activeVersion) {
+      IntSupplier activeVersion) {
     this.activeVersion = activeVersion;
     this.localLoopCount = localLoopCount;
     this.localClusterId = localClusterId;
@@ -127,9 +130,9 @@ final class Handshake {
     return remoteClusterId == clusterId || (isComplete() && initiatorRole == Role.NODE);
   }
 
-  /** Returns whether the connection may stay open once {@code newActiveVersion} is active. */
-  boolean isValidInVersion(int newActiveVersion) {
-    return remoteVersion >= getRequiredVersion(newActiveVersion);
+  /** Returns false if the other end is known to be too old for the current active version. */
+  boolean hasValidVersion() {
+    return remoteVersion >= getRequiredVersion();
   }
 
   byte[] createHello(Address destination) {
@@ -222,18 +225,17 @@ final class Handshake {
   }
 
   private void verifyVersion(byte[] nonce, String remoteName) {
-    if (new String(nonce, StandardCharsets.ISO_8859_1).startsWith(VERSION_MARKER)) {
-      remoteVersion = Byte.toUnsignedInt(nonce[VERSION_MARKER.length()]);
-    }
-    if (!isValidInVersion(activeVersion)) {
+    boolean hasMarker = new String(nonce, StandardCharsets.ISO_8859_1).startsWith(VERSION_MARKER);
+    remoteVersion = hasMarker ? Byte.toUnsignedInt(nonce[VERSION_MARKER.length()]) : WIRE_VERSION;
+    if (!hasValidVersion()) {
       throw new HandshakeException(
           "%s has a build of version %d, and the cluster requires version %d; install a newer build"
-              .formatted(remoteName, remoteVersion, getRequiredVersion(activeVersion)));
+              .formatted(remoteName, remoteVersion, getRequiredVersion()));
     }
   }
 
-  private int getRequiredVersion(int clusterVersion) {
-    return initiatorRole == Role.CLIENT ? ClusterVersion.OLDEST : clusterVersion;
+  private int getRequiredVersion() {
+    return initiatorRole == Role.CLIENT ? ClusterVersion.OLDEST : activeVersion.getAsInt();
   }
 
   private static int readLoopCount(ByteReader frame, Role role) {

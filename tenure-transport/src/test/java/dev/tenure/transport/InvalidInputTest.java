@@ -63,11 +63,20 @@ class InvalidInputTest {
               destination,
               1,
               ClusterMap.NO_CLUSTER,
-              ClusterVersion.OLDEST);
+              () -> ClusterVersion.OLDEST);
     }
 
     byte[] createHelloFrame() {
       return createFrame(Connection.HANDSHAKE_FRAME, handshake.createHello(destination));
+    }
+
+    /** Sends the hello of a build of version 7, whose nonce has no marker. */
+    RawConnection sendOldHello(Role role) throws IOException {
+      ByteWriter hello = new ByteWriter().writeInt(Handshake.MAGIC).writeVarInt(7).writeEnum(role);
+      new Address("old", 1).writeTo(hello);
+      hello.writeByte(1).writeLong(ClusterMap.NO_CLUSTER).writeRaw(new byte[16]);
+      writeBytes(createFrame(Connection.HANDSHAKE_FRAME, hello.toByteArray()));
+      return this;
     }
 
     RawConnection completeHandshake() throws IOException {
@@ -135,6 +144,41 @@ class InvalidInputTest {
       connection.writeBytes(createFrame(Connection.HANDSHAKE_FRAME, hello));
       assertThat(connection.readFinalError()).contains("expected wire version", "got 99");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NODE, node old:1", "ADMIN, the ADMIN connection"})
+  void finalizationClosesAndRefusesTheConnectionsOfAnOldBuild(Role role, String expectedName)
+      throws IOException {
+    try (RawConnection connection = new RawConnection(role).sendOldHello(role)) {
+      connection.readFrame(Connection.HANDSHAKE_FRAME);
+      finalizeUpgrade();
+      // Below the timeout of a handshake, which also closes the connection.
+      connection.socket.setSoTimeout(8_000);
+      assertThat(connection.input.read()).isEqualTo(-1);
+    }
+    try (RawConnection connection = new RawConnection(role).sendOldHello(role)) {
+      assertThat(connection.readFinalError())
+          .startsWith(
+              expectedName + " has a build of version 7, and the cluster requires version 8");
+    }
+  }
+
+  @Test
+  void finalizedNodeAcceptsAnOldClientAndANewNodeWithoutAMap() throws IOException {
+    finalizeUpgrade();
+    try (RawConnection client = new RawConnection(Role.CLIENT).sendOldHello(Role.CLIENT);
+        RawConnection newNode = new RawConnection(Role.NODE).completeHandshake()) {
+      assertThat(client.readFrame(Connection.HANDSHAKE_FRAME)).isNotEmpty();
+      assertThat(newNode.handshake.isComplete()).isTrue();
+    }
+  }
+
+  private void finalizeUpgrade() {
+    node.loop.callAndWait(() -> {
+      node.network.getPool().raiseActiveVersion(ClusterVersion.LATEST);
+      return true;
+    });
   }
 
   @Test
