@@ -54,6 +54,7 @@ public final class Node {
   private final List<Supplier<@Nullable String>> readinessChecks = new ArrayList<>();
   private @Nullable NodeServices services;
   private boolean hasCaughtUp;
+  private boolean isStopping;
   private volatile boolean hasJoined;
 
   public Node(Environment directEnvironment, Disk disk, NodeConfig config, EventRunner runner) {
@@ -139,9 +140,10 @@ public final class Node {
 
   /**
    * Hands the shards that this node leads to other replicas, before a planned stop. Runs {@code
-   * onDone} within two seconds, whether or not that succeeded.
+   * onDone} within two seconds, whether or not that succeeded. The node is never ready again.
    */
   public void handOverLeadership(Runnable onDone) {
+    isStopping = true;
     if (services == null) {
       onDone.run();
     } else {
@@ -242,7 +244,7 @@ public final class Node {
   }
 
   private @Nullable String findProblem() {
-    String problem = findReplicationProblem();
+    String problem = isStopping ? "this node is stopping" : findReplicationProblem();
     return problem != null
         ? problem
         : readinessChecks.stream()

@@ -1,5 +1,6 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
@@ -15,8 +16,14 @@ final class UpgradeCommand {
   void awaitSafeStop(@Mixin ClusterOption cluster, @Mixin WaitOption waitOption)
       throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
-      new RollingUpgrade(new ClusterOperator(session)).awaitSafeStop(waitOption.getTimeout());
+      ClusterMap map =
+          new RollingUpgrade(new ClusterOperator(session))
+              .awaitSafeStop(waitOption.getTimeout())
+              .map();
       System.out.println("One node may be stopped now.");
+      if (map.assignments().stream().anyMatch(assignment -> assignment.replicas().size() < 3)) {
+        System.out.println("A shard with fewer than three replicas serves nothing meanwhile.");
+      }
     }
   }
 

@@ -17,9 +17,9 @@ public final class RollingUpgrade {
     this.operator = operator;
   }
 
-  /** Waits until any one node can be stopped while every shard keeps serving. */
-  public void awaitSafeStop(Duration timeout) throws IOException {
-    operator.awaitStatus(
+  /** Waits until any one node can be stopped while every shard keeps its other voters. */
+  public ClusterStatus awaitSafeStop(Duration timeout) throws IOException {
+    return operator.awaitStatus(
         "the recovery that must precede the stop of a node",
         timeout,
         status -> status.getProblems().isEmpty());

@@ -31,6 +31,15 @@ class PlannedStopTest {
     assertThat(listLedShards()).isEmpty();
   }
 
+  /** Otherwise 'tenure upgrade wait' would let a second node stop before this one has exited. */
+  @Test
+  void nodeThatIsStoppingIsNotReady() {
+    stopping.execute(() -> stopping.getNode().handOverLeadership(() -> {}));
+    cluster.runFor(Duration.ofMillis(1));
+
+    assertThat(stopping.getNode().getStatus().problem()).isEqualTo("this node is stopping");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void handoverSkipsASuccessorThatLags(int peerIndex) {
