@@ -34,6 +34,7 @@
     <module>examples/bank</module>
     <module>examples/game</module>
     <module>examples/btree</module>
+    <module>tenure-faults</module>
     <module>tenure-chaos</module>
     <module>tenure-check</module>
     <module>tenure-system-tests</module>
@@ -138,6 +139,11 @@
       <dependency>
         <groupId>dev.tenure</groupId>
         <artifactId>tenure-test-browser</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tenure</groupId>
+        <artifactId>tenure-faults</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

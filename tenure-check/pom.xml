@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tenure</groupId>
-      <artifactId>tenure-server</artifactId>
+      <artifactId>tenure-faults</artifactId>
     </dependency>
   </dependencies>
 

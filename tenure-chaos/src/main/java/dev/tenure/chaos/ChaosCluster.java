@@ -12,9 +12,9 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.node.NodeStatus;
+import dev.tenure.faults.FaultInjector;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.load.Retrier;
-import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.fault.Gauge;
 import dev.tenure.server.fault.NodeFault;
 import dev.tenure.server.fault.NodeInspection;
@@ -128,7 +128,7 @@ public final class ChaosCluster implements AutoCloseable {
 
   /** Replaces the faults of {@code node}, and delivers the messages that it has held. */
   public void setFaults(LocalNode node, NodeFault... faults) throws IOException {
-    runCommand(node, FaultInjection.COMMAND, FaultInjection.encodeFaults(List.of(faults)));
+    FaultInjector.setFaults(session, node, List.of(faults), List.of());
   }
 
   public void setFaultsOnAllNodes(NodeFault... faults) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tenure.chaos;
 
+import dev.tenure.faults.DataCopy;
 import dev.tenure.server.fault.NodeFault;
 import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
@@ -70,9 +71,7 @@ final class DiskFaults {
   private static String damageFiles(Injection injection, Damage damage) throws IOException {
     ChaosCluster cluster = injection.cluster;
     LocalNode node = injection.selectLeader();
-    node.pause();
-    DataCopy copy = new DataCopy(node.getDataDirectory());
-    node.resume();
+    DataCopy copy = DataCopy.copyData(node);
     Polling.sleepFor(injection.settings.interval());
     long requiredSyncCount = cluster.fetchCounter(node, "log.syncs") + SYNCS_AFTER_COPY;
     Polling.waitUntil(

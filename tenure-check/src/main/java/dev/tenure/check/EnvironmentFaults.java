@@ -8,7 +8,7 @@ import static dev.tenure.server.fault.NodeFault.DROP_TO_NODES;
 import static dev.tenure.server.fault.NodeFault.REWIND_CLOCK;
 
 import dev.tenure.core.environment.Address;
-import dev.tenure.server.fault.FaultInjection;
+import dev.tenure.faults.FaultInjector;
 import dev.tenure.server.fault.NodeFault;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
@@ -68,14 +68,7 @@ final class EnvironmentFaults {
   private void setFaults(LocalNode node, List<NodeFault> faults, List<Address> peers)
       throws IOException {
     try (AdminSession session = new AdminSession(cluster.getDescriptor())) {
-      session
-          .sendToNode(
-              node.getAddress(),
-              FaultInjection.COMMAND,
-              FaultInjection.encodeFaults(faults, peers),
-              CommandLineTool.RECOVERY_TIMEOUT)
-          .join()
-          .getBodyOrThrow();
+      FaultInjector.setFaults(session, node, faults, peers);
     }
     recorder.logEvent(node + " injects " + faults + (peers.isEmpty() ? "" : " for " + peers));
   }

@@ -4,26 +4,21 @@ import dev.tenure.check.history.Fault;
 import dev.tenure.check.history.History.Outage;
 import dev.tenure.check.history.Interval;
 import dev.tenure.core.environment.Address;
+import dev.tenure.faults.DataCopy;
+import dev.tenure.faults.FaultInjector;
 import dev.tenure.server.local.LocalCluster;
 import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Fails several nodes at once. Any number may pause, crash, reboot or be cut off, but only one
@@ -39,7 +34,7 @@ final class NodeFaults {
   private final LocalCluster cluster;
   private final Recorder recorder;
   private final EnvironmentFaults environmentFaults;
-  private final Map<LocalNode, Map<Path, byte[]>> diskCopies = new ConcurrentHashMap<>();
+  private final Map<LocalNode, DataCopy> diskCopies = new ConcurrentHashMap<>();
   private final List<Injection> openInjections = new CopyOnWriteArrayList<>();
 
   NodeFaults(LocalCluster cluster, Recorder recorder) {
@@ -67,20 +62,7 @@ final class NodeFaults {
   /** Copies the data directory of every node, for a later {@link Fault#OLD_DISK}. */
   void copyDisks() throws IOException {
     for (LocalNode node : cluster.getNodes()) {
-      Map<Path, byte[]> copy = new HashMap<>();
-      node.pause();
-      try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          try {
-            copy.put(file, Files.readAllBytes(file));
-          } catch (NoSuchFileException _) {
-            // A deletion was in progress when the signal arrived.
-          }
-        }
-      } finally {
-        node.resume();
-      }
-      diskCopies.put(node, copy);
+      diskCopies.put(node, DataCopy.copyData(node));
     }
   }
 
@@ -140,7 +122,7 @@ final class NodeFaults {
       case REBOOT -> node.simulateReboot();
       case EMPTY_DISK -> node.wipeData();
       case OLD_DISK -> restoreDisk(node);
-      case DAMAGED_FILE -> damageFile(node, random);
+      case DAMAGED_FILE -> recorder.logEvent(FaultInjector.damageFile(node, random));
       case FULL_PARTITION -> environmentFaults.isolateNode(node, random);
       case ONE_WAY_PARTITION -> environmentFaults.dropOneDirection(node, random);
       case CUT_LINK -> environmentFaults.cutLink(node, random);
@@ -165,43 +147,10 @@ final class NodeFaults {
 
   private void restoreDisk(LocalNode node) throws IOException {
     node.wipeData();
-    for (Map.Entry<Path, byte[]> file : diskCopies.getOrDefault(node, Map.of()).entrySet()) {
-      Files.createDirectories(file.getKey().getParent());
-      Files.write(file.getKey(), file.getValue());
+    DataCopy copy = diskCopies.get(node);
+    if (copy != null) {
+      copy.restoreFiles();
     }
-  }
-
-  /** Kills the node, and deletes, truncates or flips a bit of one log segment or snapshot. */
-  private void damageFile(LocalNode node, SplittableRandom random) throws IOException {
-    node.kill();
-    List<Path> candidates;
-    try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
-      candidates =
-          files
-              .filter(file -> file.getFileName().toString().matches("(log|snapshot)-.*"))
-              .collect(Collectors.toCollection(ArrayList::new));
-    }
-    Collections.shuffle(candidates, random);
-    for (Path file : candidates) {
-      byte[] bytes = Files.readAllBytes(file);
-      int usedLength = bytes.length;
-      while (usedLength > 0 && bytes[usedLength - 1] == 0) {
-        usedLength--;
-      }
-      if (usedLength > 0) {
-        int offset = random.nextInt(usedLength);
-        bytes[offset] ^= 1;
-        String damage = List.of("deleted", "truncated", "flipped").get(random.nextInt(3));
-        switch (damage) {
-          case "deleted" -> Files.delete(file);
-          case "truncated" -> Files.write(file, Arrays.copyOf(bytes, offset));
-          default -> Files.write(file, bytes);
-        }
-        recorder.logEvent("%s: %s, offset %d of %d".formatted(file, damage, offset, usedLength));
-        return;
-      }
-    }
-    throw new IOException(node + " has no log segment or snapshot to damage");
   }
 
   private synchronized void launchNode(LocalNode node) throws IOException {

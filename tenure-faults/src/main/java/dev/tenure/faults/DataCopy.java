@@ -1,5 +1,6 @@
-package dev.tenure.chaos;
+package dev.tenure.faults;
 
+import dev.tenure.server.local.LocalNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
  * An in-memory copy of a node's data directory. The bytes in which the log later differs from the
  * copy are its newest frames, so they can be damaged without knowledge of the log's format.
  */
-final class DataCopy {
+public final class DataCopy {
   private static final String LOG_FILE_PREFIX = "log-";
 
   /** Modifies {@code current}, which first differs from {@code previous} at {@code offset}. */
@@ -26,8 +27,7 @@ final class DataCopy {
   private final Path directory;
   private final Map<Path, byte[]> contents = new HashMap<>();
 
-  /** Copies {@code directory}, whose node has been sent SIGSTOP. */
-  DataCopy(Path directory) throws IOException {
+  private DataCopy(Path directory) throws IOException {
     this.directory = directory;
     for (Path file : listFiles()) {
       try {
@@ -38,22 +38,35 @@ final class DataCopy {
     }
   }
 
-  void restoreFiles() throws IOException {
+  /** Pauses the running {@code node} while it copies its data directory. */
+  public static DataCopy copyData(LocalNode node) throws IOException {
+    node.pause();
+    try {
+      return new DataCopy(node.getDataDirectory());
+    } finally {
+      node.resume();
+    }
+  }
+
+  /** Replaces the files of the killed node with the copy. */
+  public void restoreFiles() throws IOException {
+    Files.createDirectories(directory);
     for (Path file : listFiles()) {
       Files.delete(file);
     }
     for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
+      Files.createDirectories(file.getKey().getParent());
       Files.write(file.getKey(), file.getValue());
     }
   }
 
   /** Flips one bit in the oldest new frame of each segment, and leaves later frames intact. */
-  void corruptNewLogBytes() throws IOException {
+  public void corruptNewLogBytes() throws IOException {
     editChangedSegments((current, _, offset) -> current[offset] ^= 1);
   }
 
   /** Undoes the second half of the new writes of each segment. */
-  void tearNewLogBytes() throws IOException {
+  public void tearNewLogBytes() throws IOException {
     editChangedSegments((current, previous, offset) -> {
       int end = current.length;
       while (current[end - 1] == previous[end - 1]) {
