@@ -61,6 +61,7 @@ class BundledLibraryTest {
   }
 
   @Context
+  @SuppressWarnings("UnusedVariable") // The schema reads the fields.
   public static class Ledger {
     @Id private final String id;
     private final Map<String, Entry> entriesById = new HashMap<>();
