@@ -159,16 +159,22 @@ public final class Acquisition {
    */
   public boolean isAccessFree(Demand demand) {
     for (int index = 0; index < demand.contexts().size(); index++) {
-      ContextClaims claims = demand.contexts().get(index);
-      ContextAccess access = table.findContext(claims);
-      if (access != null) {
-        ContextRequest request = new ContextRequest(this, demand, claims);
-        if (access.evaluateHolders(request, table.getNowNs()) != Verdict.GRANT) {
-          return false;
-        }
+      if (evaluateHolders(demand, demand.contexts().get(index)) != Verdict.GRANT) {
+        return false;
       }
     }
     return !table.gates.isBehindDrainedGate(demand);
+  }
+
+  /** Returns the first claims of {@code demand} that must wait for a holder, or null. */
+  public @Nullable ContextClaims findBlockedClaims(Demand demand) {
+    for (int index = 0; index < demand.contexts().size(); index++) {
+      ContextClaims claims = demand.contexts().get(index);
+      if (evaluateHolders(demand, claims) == Verdict.WAIT) {
+        return claims;
+      }
+    }
+    return null;
   }
 
   public void releaseAccess() {
@@ -232,6 +238,13 @@ public final class Acquisition {
     if (firstRequest != null) {
       listener.onContention();
     }
+  }
+
+  private Verdict evaluateHolders(Demand demand, ContextClaims claims) {
+    ContextAccess access = table.findContext(claims);
+    return access == null
+        ? Verdict.GRANT
+        : access.evaluateHolders(new ContextRequest(this, demand, claims), table.getNowNs());
   }
 
   private void submitSlice(Submission current) {

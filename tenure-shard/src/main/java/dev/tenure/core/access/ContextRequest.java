@@ -124,9 +124,8 @@ final class ContextRequest {
     if (waiter.contendedKey != null) {
       return findClaim(waiter.contendedKey) == null ? null : waiter.contendedKey;
     }
-    return isAssigning(waiter.awaitedKey) && waiter.isAssigning(waiter.awaitedKey)
-        ? waiter.awaitedKey
-        : null;
+    // If the waiter does not assign the unit, then a holder does.
+    return isAssigning(waiter.awaitedKey) ? waiter.awaitedKey : null;
   }
 
   private boolean isAssigning(byte[] key) {

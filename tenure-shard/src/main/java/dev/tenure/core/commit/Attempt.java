@@ -17,7 +17,6 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Other shards are asked in parallel. A plan that meets no contention takes the coordinator's
  * own units meanwhile, in a {@link Stage}. Otherwise they are taken last, at the instant of the
- * decision, so they are never held across a round trip. {@link WaitPolicy} has the exceptions.
- * {@link Parts} tracks what each shard has been asked, and {@link WaitingRule} what it may keep.
+ * decision, so they are never held across a round trip. {@link OwnUnits} has the exceptions. {@link
+ * Parts} tracks what each shard has been asked, and {@link WaitingRule} what it may keep.
  */
 public final class Attempt extends AttemptTable.Entry<Attempt> {
   /** Why an attempt failed. */
@@ -46,7 +45,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     LEADERSHIP_LOST
   }
 
-  private enum State {
+  enum State {
     PLANNING,
     PREPARING,
     PREPARED,
@@ -62,6 +61,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   private final Parts parts;
   private final WaitPolicy waitPolicy;
   private final WaitingRule waitingRule;
+  private final OwnUnits ownUnits;
   private State state = State.PLANNING;
   private Plan plan = Plan.EMPTY;
 
@@ -103,6 +103,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     this.waitPolicy =
         new WaitPolicy(rank != Demand.SHARED_RANK || !leader.isEnabled(Feature.OWN_UNITS_LAST));
     this.waitingRule = new WaitingRule(leader, this, parts, waitPolicy, rank);
+    this.ownUnits = new OwnUnits(leader, parts, waitPolicy);
   }
 
   void adoptGrant(CarriedGrant grant) {
@@ -207,13 +208,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
    * trip.
    */
   public void releaseOwnUnits() {
-    if (!waitPolicy.shouldHoldOwnUnits(parts.local) && parts.local.state != Part.State.IDLE) {
-      leader.incrementCounter("coordinator.own_unit_losses");
-      waitPolicy.recordOwnUnitLoss();
-      if (!waitPolicy.shouldHoldOwnUnits(parts.local)) {
-        parts.local.releaseAccess();
-      }
-    }
+    ownUnits.releaseUnits();
   }
 
   /**
@@ -388,7 +383,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     if (state == State.ENDED) {
       return;
     }
-    Refusal refusal = findRefusal(nowNs);
+    Refusal refusal = parts.findRefusal(state, deadlineNs, nowNs);
     if (refusal == null) {
       parts.resendDueRequests(nowNs);
     } else {
@@ -401,21 +396,6 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       abortAttempt();
       listener.onFailed(failure, refusal);
     }
-  }
-
-  private @Nullable Refusal findRefusal(long nowNs) {
-    RemotePart silent = parts.findSilentPart(nowNs);
-    if (silent != null
-        && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
-      return leader.getLinks().createUnreachableRefusal(silent.shard);
-    }
-    if (nowNs - deadlineNs >= 0) {
-      return RefusalCause.DEADLINE.createRefusal(
-          "deadline exceeded while "
-              + state.name().toLowerCase(Locale.ROOT)
-              + (silent == null ? "" : ", waiting for shard " + silent.shard));
-    }
-    return parts.findSizeRefusal();
   }
 
   private void handleWaiting(RemotePart part, Wait wait) {
@@ -451,11 +431,10 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       } else if (parts.hasPartIn(Part.State.PENDING)) {
         waitingRule.reviewWaits();
         return;
-      } else if (waitPolicy.isStalePlanExpected()
-          && !parts.hasPartIn(Part.State.STALE)
-          && parts.local.mustWaitFor(parts.getPlannedDemand(parts.local))) {
-        parts.requestPlanned(parts.local);
       } else if (parts.hasPartIn(Part.State.STALE) || waitPolicy.isStalePlanExpected()) {
+        if (!parts.hasPartIn(Part.State.STALE) && ownUnits.tryAwaitTurn()) {
+          continue;
+        }
         state = State.PLANNING;
         if (parts.local.state == Part.State.STALE || waitPolicy.isStalePlanExpected()) {
           waitPolicy.recordPlanStaleInOwnUnits();
@@ -465,7 +444,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
       } else if (sequentialCount < plan.contexts().size()) {
         sequentialCount++;
         requestAccess();
-      } else if (takeOwnUnits()) {
+      } else if (ownUnits.takeUnits(listener.isPlanningInline())) {
         state = State.PREPARED;
         listener.onPrepared();
       }
@@ -492,15 +471,6 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     } else {
       parts.requestPlanned(part);
     }
-  }
-
-  /** Asks for the coordinator's own units, and returns whether they are granted. */
-  private boolean takeOwnUnits() {
-    if (waitPolicy.isHoldingOwnUnits()
-        || !parts.local.tryGrantInstantly(parts.getPlannedDemand(parts.local))) {
-      parts.requestPlanned(parts.local);
-    }
-    return parts.local.state == Part.State.GRANTED || parts.local.state == Part.State.IDLE;
   }
 
   void withdrawStage() {

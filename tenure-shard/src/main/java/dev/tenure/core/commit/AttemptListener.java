@@ -34,6 +34,11 @@ public interface AttemptListener {
    */
   default void onLeaderMissing(int shard) {}
 
+  /** Returns whether {@link #onStale} usually prepares the next plan before it returns. */
+  default boolean isPlanningInline() {
+    return false;
+  }
+
   /** Returns whether a long run for the next plan is within its expected duration. */
   default boolean isPlanningOnTime() {
     return false;

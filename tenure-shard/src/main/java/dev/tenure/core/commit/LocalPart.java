@@ -4,6 +4,7 @@ import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Correction;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.Wait;
+import dev.tenure.core.unit.ContextClaims;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class LocalPart extends Part implements AttemptAccess {
   private @Nullable Demand requested;
   private @Nullable SlicedValidation validation;
 
+  /** Whether the last request is that of {@link #awaitTurn}. */
+  private boolean isAwaitingTurn;
+
   LocalPart(LeaderTerm leader, Attempt attempt, AwaitedContexts awaitedContexts) {
     super(leader.getShard());
     this.leader = leader;
@@ -28,29 +32,29 @@ final class LocalPart extends Part implements AttemptAccess {
   @Override
   void requestAccess(Demand demand, boolean isLogged) {
     if (!isAsked() || !contexts.equals(demand.contexts())) {
-      contexts = demand.contexts();
-      requested = demand;
-      cancelValidation();
-      acquisition.requestAccessInSlices(demand);
-      updateState();
+      submitDemand(demand, /* isTurn= */ false);
     }
   }
 
   /**
-   * Grants {@code demand}, the planned access, without entering it in the table, if it is valid and
-   * no holder conflicts with it. That is sound only if the attempt is decided before the current
-   * task ends. Access that lasts no time delays nobody, so it overtakes every waiter.
+   * Validates {@code demand}, the planned access, without entering it in the table, if no holder
+   * conflicts with it. Returns whether the part is now granted, or is stale and {@code mayBeStale}.
+   * Such a grant is sound only if the attempt is decided before the current task ends. Access that
+   * lasts no time delays nobody, so it overtakes every waiter.
    */
-  boolean tryGrantInstantly(Demand demand) {
+  boolean tryValidateInstantly(Demand demand, boolean mayBeStale) {
     if (state != State.IDLE
         || SlicedValidation.isNeeded(demand, leader.borrowCursor())
-        || !acquisition.isAccessFree(demand)
-        || !leader.units.validateClaims(demand, /* isHeld= */ false, true).isEmpty()) {
+        || !acquisition.isAccessFree(demand)) {
+      return false;
+    }
+    List<Correction> corrections = leader.units.validateClaims(demand, /* isHeld= */ false, true);
+    if (!corrections.isEmpty() && !mayBeStale) {
       return false;
     }
     leader.getAccessTable().reportClaims(planned);
     contexts = planned;
-    state = State.GRANTED;
+    recordValidation(corrections);
     return true;
   }
 
@@ -74,9 +78,20 @@ final class LocalPart extends Part implements AttemptAccess {
     return true;
   }
 
-  /** Returns whether this part has not been asked, and a holder conflicts with {@code demand}. */
-  boolean mustWaitFor(Demand demand) {
-    return state == State.IDLE && !demand.contexts().isEmpty() && !acquisition.isAccessFree(demand);
+  /**
+   * Returns {@code demand} reduced to its first context that a holder blocks, or null if there is
+   * none or this part has been asked.
+   */
+  @Nullable Demand findBlockedDemand(Demand demand) {
+    ContextClaims blocked = state == State.IDLE ? acquisition.findBlockedClaims(demand) : null;
+    return blocked == null
+        ? null
+        : new Demand(List.of(blocked), demand.rank(), demand.isEscrowAllowed(), demand.timeUs());
+  }
+
+  /** Queues for {@code demand}, and becomes idle again instead of being granted. */
+  void awaitTurn(Demand demand) {
+    submitDemand(demand, /* isTurn= */ true);
   }
 
   boolean isBlockedByLongHold() {
@@ -124,6 +139,15 @@ final class LocalPart extends Part implements AttemptAccess {
     return wait;
   }
 
+  private void submitDemand(Demand demand, boolean isTurn) {
+    isAwaitingTurn = isTurn;
+    contexts = demand.contexts();
+    requested = demand;
+    cancelValidation();
+    acquisition.requestAccessInSlices(demand);
+    updateState();
+  }
+
   private void updateState() {
     Demand demand = Objects.requireNonNull(requested);
     state = State.PENDING;
@@ -136,6 +160,8 @@ final class LocalPart extends Part implements AttemptAccess {
       attempt.listener.onWaitingLocally(queuedAt);
     } else if (isGated) {
       attempt.listener.onWaitingLocally(Objects.requireNonNull(acquisition.getWait()));
+    } else if (isAwaitingTurn) {
+      releaseAccess();
     } else if (SlicedValidation.isNeeded(demand, leader.borrowCursor())) {
       validation =
           new SlicedValidation(

@@ -9,6 +9,7 @@ import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -322,8 +323,22 @@ final class Parts {
     return silent;
   }
 
-  /** Returns the refusal of a demand that exceeds the size of a message, or null. */
-  @Nullable Refusal findSizeRefusal() {
+  /**
+   * Returns why an attempt in {@code state} cannot go on, or null: a shard is unreachable, {@code
+   * deadlineNs} has passed, or a demand exceeds the size of a message.
+   */
+  @Nullable Refusal findRefusal(Attempt.State state, long deadlineNs, long nowNs) {
+    RemotePart silent = findSilentPart(nowNs);
+    if (silent != null
+        && leader.getLinks().isUnreachable(silent.shard, silent.lastContactNs, nowNs)) {
+      return leader.getLinks().createUnreachableRefusal(silent.shard);
+    }
+    if (nowNs - deadlineNs >= 0) {
+      return RefusalCause.DEADLINE.createRefusal(
+          "deadline exceeded while "
+              + state.name().toLowerCase(Locale.ROOT)
+              + (silent == null ? "" : ", waiting for shard " + silent.shard));
+    }
     for (RemotePart part = local.next; part != null; part = part.next) {
       if (part.isOversized) {
         return RefusalCause.FOOTPRINT_SIZE.createRefusal(

@@ -18,11 +18,15 @@ final class WaitPolicy {
   /** Own units are held across a round trip once this many plans were stale in them. */
   private static final int MAX_PLANS_STALE_IN_OWN_UNITS = 3;
 
+  /** After this many turns, an attempt keeps its own shard's earlier contexts while it waits. */
+  private static final int MAX_TURNS = 16;
+
   private boolean alwaysHoldsOwnUnits;
   private boolean holdsOwnUnitsUntilWait;
   private boolean hasLostOwnUnits;
   private boolean isStalePlanExpected;
   private int ownStalePlanCount;
+  private int turnCount;
   private int stuckCount;
   private long lastProgressNs;
   private boolean hasWaitedRemotely;
@@ -68,6 +72,15 @@ final class WaitPolicy {
 
   void holdOwnUnits() {
     alwaysHoldsOwnUnits = true;
+  }
+
+  /** See {@link OwnUnits}. */
+  boolean mayAwaitTurn() {
+    return turnCount < MAX_TURNS && !alwaysHoldsOwnUnits;
+  }
+
+  void recordTurn() {
+    turnCount++;
   }
 
   void recordOwnUnitLoss() {

@@ -251,6 +251,11 @@ final class Event implements AttemptListener, RunningEvent {
   }
 
   @Override
+  public boolean isPlanningInline() {
+    return planner.isOnEventLoop();
+  }
+
+  @Override
   public boolean isPlanningOnTime() {
     return planner.isRepetitionOnTime(attempts.getDeadlineNs());
   }
@@ -317,15 +322,7 @@ final class Event implements AttemptListener, RunningEvent {
   }
 
   private void enterState(EventState next) {
-    if (!state.canChangeTo(next)) {
-      throw new IllegalStateException(
-          "an event of shard "
-              + leader.getShard()
-              + " cannot change from "
-              + state
-              + " to "
-              + next);
-    }
+    state.requireTransition(next, leader.getShard());
     state = next;
     Phase phase = next.getPhase();
     if (phase != null) {

@@ -48,7 +48,15 @@ enum EventState {
     return this == COMMITTING || this == ENDED;
   }
 
-  boolean canChangeTo(EventState next) {
+  /** Throws unless an event of {@code shard} may change from this state to {@code next}. */
+  void requireTransition(EventState next, int shard) {
+    if (!canChangeTo(next)) {
+      throw new IllegalStateException(
+          "an event of shard " + shard + " cannot change from " + this + " to " + next);
+    }
+  }
+
+  private boolean canChangeTo(EventState next) {
     return switch (next) {
       case CREATED -> false;
       // From PREPARING after too many stale plans.

@@ -48,6 +48,12 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   private static final long EVENT_LOOP_STEPS = 2_000;
 
   /**
+   * The budget on the loop of a handed-down event. On a worker it would hold its contended units
+   * for two iterations of the loop, which is longer than this many steps take.
+   */
+  private static final long ANCHORED_LOOP_STEPS = 16_000;
+
+  /**
    * A stale view can make correct code loop, so a run's reads are validated before it gets more.
    */
   private static final long INITIAL_WORKER_STEPS = 1L << 24;
@@ -337,7 +343,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
         });
   }
 
-  private boolean isOnEventLoop() {
+  boolean isOnEventLoop() {
     return stepBudget == EVENT_LOOP_STEPS && !readsLargeValue;
   }
 
@@ -412,7 +418,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
         spec.payload(),
         timeUs,
         randomSeed,
-        stepBudget,
+        isOnEventLoop() && spec.handedDownFor() != null ? ANCHORED_LOOP_STEPS : stepBudget,
         /* isShort= */ stepBudget == EVENT_LOOP_STEPS,
         isOnEventLoop());
   }

@@ -85,7 +85,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     private long acknowledgedBelow;
     private int timeoutMs = 8_000;
     private int payloadIndex = calls.size();
-    private boolean needsWorker;
+    private long stepCount;
     int copyCount;
 
     private Call(RequestId id, Script script) {
@@ -105,7 +105,12 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     }
 
     Call requireWorker() {
-      needsWorker = true;
+      return requireSteps(Long.MAX_VALUE);
+    }
+
+    /** Makes a run need a worker if it is short and has fewer than {@code count} steps. */
+    Call requireSteps(long count) {
+      stepCount = count;
       return this;
     }
 
@@ -395,7 +400,7 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
     if (input.origin() == EventInput.Origin.SYSTEM) {
       // Scripted contexts cannot move.
       return new RunResult.Planned(run.buildFootprint(false), true, new byte[0]);
-    } else if (input.isShort() && findCall(input).needsWorker) {
+    } else if (input.isShort() && input.stepBudget() < findCall(input).stepCount) {
       return RunResult.Incomplete.NEEDS_WORKER;
     }
     try {
