@@ -45,6 +45,7 @@ public final class EventCoordinator {
   final LargeRunQueue largeRuns;
   final SnapshotReads snapshotReads;
   final LocalReads localReads;
+  final RepeatedReads repeatedReads;
   final ContentionMonitor contention;
   final StandingAccess standingAccess;
   final RelocationController relocation;
@@ -79,6 +80,7 @@ public final class EventCoordinator {
         new RelocationController(
             leader, nodeState, fetcher, this::startMove, new CounterSplitter(leader, shareEvents));
     this.localReads = new LocalReads(leader, relocation);
+    this.repeatedReads = new RepeatedReads(this);
     this.runCounter = leader.getEnvironment().counters().getCounter("event.runs");
     this.diagnostics = new EventDiagnostics(leader, runner);
   }

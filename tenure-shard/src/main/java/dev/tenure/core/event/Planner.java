@@ -1,7 +1,6 @@
 package dev.tenure.core.event;
 
 import dev.tenure.core.access.Demand;
-import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.cache.Slice;
@@ -10,19 +9,15 @@ import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.ProtocolOptions.Feature;
 import dev.tenure.core.environment.Workers;
-import dev.tenure.core.hook.RunAbortedError;
 import dev.tenure.core.read.SnapshotReader;
 import dev.tenure.core.refusal.Refusal;
-import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.OutboxKeys;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +26,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs one event's code until a run completes, holding no access.
@@ -44,7 +37,6 @@ import org.slf4j.LoggerFactory;
  * a worker its view, and may spare a read the validation.
  */
 final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
-  private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
   private static final long EVENT_LOOP_STEPS = 2_000;
 
   /**
@@ -118,12 +110,16 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     }
     PlanningView runView = createView();
     EventInput input = createInput();
+    if (input.isOnEventLoop()
+        && spec.origin() == EventInput.Origin.CLIENT
+        && listener.isFirstSharedRun()) {
+      runView.missLargeValues();
+      handleResult(events.repeatedReads.findResult(input, runView), runView, onResult);
+      return;
+    }
     events.runCounter.increment();
     if (input.isOnEventLoop()) {
       runView.missLargeValues();
-      if (spec.origin() == EventInput.Origin.CLIENT && listener.isFirstSharedRun()) {
-        runView.allowUnguardedReads(events.localReads.freeContexts);
-      }
       handleResult(runEvent(input, runView), runView, onResult);
     } else if (input.isShort()) {
       events.leader.incrementCounter("event.large_value_runs");
@@ -347,24 +343,9 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     return stepBudget == EVENT_LOOP_STEPS && !readsLargeValue;
   }
 
-  /**
-   * A follow-up is in the log, so an exception that stopped this node would stop each next leader.
-   */
   @Override
   public RunResult runEvent(EventInput input, StateView runView) {
-    try {
-      if (DryRun.isDryRun(input)) {
-        return DryRun.runEvent(events.runner, input, runView);
-      }
-      return DirectoryScan.isScan(input)
-          ? DirectoryScan.runScan(events.leader, input, runView.getShardLayout().hashShardCount())
-          : events.runner.runEvent(input, runView);
-    } catch (RuntimeException | RunAbortedError | StackOverflowError e) {
-      LOG.error("The runtime failed while shard {} planned an event", events.leader.getShard(), e);
-      return new RunResult.LimitExceeded(
-          new Footprint(new ArrayList<>()),
-          RefusalCause.INTERNAL_ERROR.createRefusal("internal error: " + e));
-    }
+    return RunDispatch.runEvent(events, input, runView);
   }
 
   /** Returns the reader of the next run, or null if that run gains nothing from a snapshot. */
@@ -389,21 +370,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
         runReader == null
             ? runEvent(input, runView)
             : runReader.executeRun(snapshotView -> runEvent(input, snapshotView));
-    return prepareResult(result, runView);
-  }
-
-  /** Spares the event loop the sorting of a large plan, and the grouping of many misses. */
-  private static RunResult prepareResult(RunResult result, PlanningView runView) {
-    if (result == RunResult.Incomplete.CACHE_MISS) {
-      var _ = runView.collectMisses();
-    }
-    if (!(result instanceof RunResult.Planned planned)) {
-      return result;
-    }
-    List<ContextClaims> contexts = new ArrayList<>(planned.footprint().contexts());
-    contexts.sort(OwnershipOrder.CLAIM_ORDER);
-    return new RunResult.Planned(
-        new Footprint(contexts), planned.isRejected(), planned.result(), planned.report());
+    return RunDispatch.prepareResult(result, runView);
   }
 
   private PlanningView createView() {

@@ -43,6 +43,7 @@ public final class PlanningView implements StateView {
   private @Nullable FullScan fullScan;
   private int scannedUnitCount;
   private boolean hasReadTime;
+  private boolean hasReadSeed;
   private boolean missesLargeValues;
   private boolean hasMissedLargeValue;
   private boolean omitsLargeFields;
@@ -109,6 +110,15 @@ public final class PlanningView implements StateView {
   @Override
   public boolean hasReadTime() {
     return hasReadTime;
+  }
+
+  @Override
+  public void recordSeedRead() {
+    hasReadSeed = true;
+  }
+
+  public boolean hasReadSeed() {
+    return hasReadSeed;
   }
 
   @Override

@@ -33,6 +33,7 @@ public final class ShardLog {
   private static final long PROMPT_APPEND_DELAY_NS = 3_000_000;
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int CONTEXT_HASH_BITS = 12;
 
   /**
    * Completes an entry. Nothing else may write its units until it has finished, and it writes no
@@ -103,6 +104,10 @@ public final class ShardLog {
   private boolean isBackupOpen;
   private @Nullable Consumer<ContextKey> writeListener;
   private long writeCount;
+
+  /** By a hash of its context, the {@link #writeCount} that the last write has left. */
+  private final long[] writeCountsByHash = new long[1 << CONTEXT_HASH_BITS];
+
   private long contextWriteCount;
 
   ShardLog(UnitStore store, Replica replica, Scheduler scheduler) {
@@ -123,6 +128,14 @@ public final class ShardLog {
   /** Returns how many units have been written in this term. */
   public long getWriteCount() {
     return writeCount;
+  }
+
+  /**
+   * Returns false only if {@code context} has not been written since {@link #getWriteCount} was
+   * {@code earlierCount}.
+   */
+  public boolean mayHaveWrittenSince(ContextKey context, long earlierCount) {
+    return writeCountsByHash[computeHashIndex(context)] > earlierCount;
   }
 
   /** Returns how many units of application contexts have been written in this term. */
@@ -293,6 +306,10 @@ public final class ShardLog {
     return buffers.lastWrite;
   }
 
+  private static int computeHashIndex(ContextKey context) {
+    return (context.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - CONTEXT_HASH_BITS);
+  }
+
   private void applyLastWrite(ContextKey context) {
     undoIndex = null;
     WriteReader lastWrite = openEntry.buffers.lastWrite;
@@ -302,7 +319,7 @@ public final class ShardLog {
     } else if (openEntry == unappended.peekFirst()) {
       throw new IllegalStateException("a deferred writer wrote the protocol records " + context);
     }
-    writeCount++;
+    writeCountsByHash[computeHashIndex(context)] = ++writeCount;
     openEntry.writeCount++;
     if (writeListener != null) {
       writeListener.accept(context);
