@@ -65,9 +65,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
   private State state = State.PLANNING;
   private Plan plan = Plan.EMPTY;
 
-  /**
-   * How many contexts have been asked for one at a time; the plan's size once all are asked for.
-   */
+  /** How many contexts have been asked for, one at a time or else all at once. */
   private int sequentialCount;
 
   /**

@@ -97,6 +97,8 @@ final class Anchors {
     // A queue behind a move, or behind another event with a rank, ends with that event.
     if (SystemContexts.isSharedTable(context) || wait.isOutranked() || wait.isGated()) {
       return false;
+    } else if (SystemContexts.isPublication(context)) {
+      return canHandDown && recordPublicationWait(spec, plan, planner, context);
     }
     recordObstacle(spec, plan, planner, context, wait.position().shard());
     byte[] contendedKey = wait.contendedKey();
@@ -150,6 +152,20 @@ final class Anchors {
         && events.contention.isContended(caller);
   }
 
+  /**
+   * Marks the published key {@code context}, for which an event has waited behind another shard's,
+   * and returns whether it is now that event's anchor.
+   */
+  private boolean recordPublicationWait(
+      EventSpec spec, Plan plan, Planner planner, ContextKey context) {
+    if (hasContendedCaller(spec, planner)) {
+      return false;
+    }
+    events.contendedUnits.markUnit(context, UnitKeys.ENTRIES, events.leader.getNowNs());
+    ContextClaims anchor = events.contendedUnits.findContendedContext(plan, events.leader);
+    return anchor != null && anchor.context().equals(context);
+  }
+
   /** Two such units on two shards must be gathered, which only a handed-down event starts. */
   private boolean readsExactly(Plan plan, ContextKey context, byte[] key) {
     for (ContextClaims claims : plan.contexts()) {
@@ -166,16 +182,20 @@ final class Anchors {
   /**
    * Tells the sender of a handed-down request about a contended unit that precedes its anchor, and
    * returns whether it did. With two anchors, each one's events would hold what the other's need,
-   * and every event would wait for a grace.
+   * and every event would wait for a grace. Every contended unit precedes a published key.
    */
   private boolean tryRedirectSender(EventSpec spec, Plan plan, Wait wait, byte[] contendedKey) {
     ContextClaims anchor = findAnchor(spec, plan, /* canHandDown= */ false);
     ContextClaims outcomeClaim = spec.outcomeClaim();
+    if (outcomeClaim == null) {
+      return false;
+    }
     // The sender's own contexts are contended by the requests of one caller, which end soon.
-    if (anchor == null
-        || outcomeClaim == null
-        || outcomeClaim.shard() == wait.position().shard()
-        || wait.position().compareTo(OwnershipOrder.of(anchor)) >= 0) {
+    boolean isEarlier =
+        anchor != null
+            && outcomeClaim.shard() != wait.position().shard()
+            && wait.position().compareTo(OwnershipOrder.of(anchor)) < 0;
+    if (!isEarlier && !isAnchoredAtPublication(spec)) {
       return false;
     }
     events.leader.incrementCounter("event.redirections");
@@ -184,10 +204,18 @@ final class Anchors {
     return true;
   }
 
+  private static boolean isAnchoredAtPublication(EventSpec spec) {
+    return spec.handedDownFor() != null && SystemContexts.isPublication(spec.handedDownFor());
+  }
+
   private void recordObstacle(
       EventSpec spec, Plan plan, Planner planner, ContextKey context, int shard) {
     ContextKey anchor = spec.handedDownFor();
-    if (anchor != null && !context.isSystem() && plan.hasEffect() && !plan.isLarge()) {
+    if (anchor != null
+        && !context.isSystem()
+        && !isAnchoredAtPublication(spec)
+        && plan.hasEffect()
+        && !plan.isLarge()) {
       events.leader.incrementCounter("relocation.obstacles");
       events.relocation.recordObstacle(
           new Obstacle(plan, anchor, planner.getRoutingContext(), context, shard));

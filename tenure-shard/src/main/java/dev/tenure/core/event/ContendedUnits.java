@@ -5,6 +5,7 @@ import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Contended;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -59,18 +60,25 @@ public final class ContendedUnits {
   /**
    * Returns the earliest context in ownership order on which {@code plan} claims a marked unit.
    * Every plan claims the header, so a mark on that applies only to the context's writers.
+   *
+   * <p>A published key counts only if no other unit is marked, because the attempts of any one
+   * coordinator share it.
    */
   @Nullable ContextClaims findContendedContext(Plan plan, LeaderTerm leader) {
+    ContextClaims publication = null;
     for (int index = 0; index < plan.contexts().size() && !marks.isEmpty(); index++) {
       ContextClaims claims = plan.contexts().get(index);
       Mark mark = marks.get(claims.context());
-      if (mark != null
-          && leader.getNowNs() - mark.expiryNs() < 0
-          && (claims.hasEffect() || !Arrays.equals(mark.key(), UnitKeys.HEADER))
+      if (mark == null || leader.getNowNs() - mark.expiryNs() >= 0) {
+        continue;
+      }
+      if (SystemContexts.isPublication(claims.context())) {
+        publication = publication == null ? claims : publication;
+      } else if ((claims.hasEffect() || !Arrays.equals(mark.key(), UnitKeys.HEADER))
           && leader.borrowCursor().moveTo(claims).advanceTo(mark.key())) {
         return claims;
       }
     }
-    return null;
+    return publication;
   }
 }

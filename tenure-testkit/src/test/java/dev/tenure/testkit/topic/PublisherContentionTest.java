@@ -68,6 +68,13 @@ class PublisherContentionTest {
     }
   }
 
+  @Test
+  void contextsOfAllShardsPublishOneKey() {
+    assertLoadIsSustained(index -> submitText(index, "k"));
+
+    assertThat(cluster.listMessages(TOPIC, String.class)).hasSize(REQUEST_COUNT);
+  }
+
   private CompletableFuture<? extends Outcome<?>> submitText(int index, String key) {
     return client.submit(
         publishers.get(index % PUBLISHER_COUNT), Publisher::publishText, TOPIC, key, "");
