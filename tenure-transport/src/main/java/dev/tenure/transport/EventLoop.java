@@ -5,6 +5,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Instant;
@@ -89,6 +90,14 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   @Override
   public long getCpuTimeNs() {
     return CpuClock.THREADS.getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public long getCompilationTimeNs() {
+    CompilationMXBean compiler = CpuClock.COMPILER;
+    return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
+        ? 0
+        : TimeUnit.MILLISECONDS.toNanos(compiler.getTotalCompilationTime());
   }
 
   @Override
@@ -270,6 +279,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   /** Looking the bean up is slow, and a client, which never needs it, should not load it. */
   private static final class CpuClock {
     static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    static final @Nullable CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
   }
 
   private final class NettyLoop extends SingleThreadIoEventLoop implements IterationPacer.Loop {

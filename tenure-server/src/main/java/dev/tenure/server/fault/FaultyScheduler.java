@@ -34,6 +34,11 @@ final class FaultyScheduler implements Scheduler {
   }
 
   @Override
+  public long getCompilationTimeNs() {
+    return delegate.getCompilationTimeNs();
+  }
+
+  @Override
   public void execute(Runnable task) {
     delegate.execute(task);
   }

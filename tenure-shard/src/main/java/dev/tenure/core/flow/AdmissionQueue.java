@@ -63,7 +63,7 @@ public final class AdmissionQueue {
   private final FlowHost host;
   private final String refusalReason;
   private final EventWindow window;
-  private final Backlog<Ticket> queue = new Backlog<>();
+  private final Backlog<Ticket> queue;
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
 
@@ -77,6 +77,7 @@ public final class AdmissionQueue {
     this.host = host;
     this.refusalReason = refusalFormat.formatted(host.getShard());
     this.window = new EventWindow(host, isForHandDowns);
+    this.queue = new Backlog<>(host.getEnvironment().scheduler()::getCompilationTimeNs);
     this.queuedCounter = host.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
         host.getEnvironment().counters().getCounter("admission.overload_refusals");

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -14,6 +15,9 @@ import java.util.stream.Stream;
  * <p>A burst, such as the retries after a failover, may queue for a long time, because it drains. A
  * queue that is served and still does not drain is overload, and then only what will start soon is
  * worth accepting.
+ *
+ * <p>The first burst of a kind runs uncompiled code, and is served several times faster a second
+ * later. So while the compilers are busy, a queue may grow for as long as it would drain in time.
  */
 final class Backlog<T> {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
@@ -21,9 +25,13 @@ final class Backlog<T> {
   /** The interval at which the size is compared, and the shortest interruption of service. */
   private static final long SAMPLE_INTERVAL_NS = LIMITS.overloadDelayNs() / 4;
 
+  /** The compilers are busy if they work for one part in this many of the time. */
+  private static final int BUSY_COMPILER_DIVISOR = 10;
+
   private record Queued<T>(T element, long sinceNs) {}
 
   private final ArrayDeque<Queued<T>> queue = new ArrayDeque<>(1);
+  private final LongSupplier compilationTimeNs;
   private long lastEmptyNs;
   private long lastServedNs;
 
@@ -32,11 +40,23 @@ final class Backlog<T> {
   /** The sum of the consumer's stalls since the queue was last empty. */
   private long stalledNs;
 
+  /** The elements that have been served since the queue was last empty. */
+  private long servedCount;
+
   private long sampleNs;
   private int sampledSize;
   private boolean isShrinking;
   private boolean wasInterrupted;
   private long overloadedUntilNs = Long.MIN_VALUE;
+
+  /** The compilation time at the first sample of the queue, or -1 before that sample. */
+  private long firstCompilationNs = -1;
+
+  private boolean isCompilerBusy;
+
+  Backlog(LongSupplier compilationTimeNs) {
+    this.compilationTimeNs = compilationTimeNs;
+  }
 
   int getSize() {
     return queue.size();
@@ -66,6 +86,9 @@ final class Backlog<T> {
       lastEmptyNs = nowNs;
       lastServedNs = nowNs;
       stalledNs = 0;
+      servedCount = 0;
+      firstCompilationNs = -1;
+      isCompilerBusy = false;
       wasInterrupted = false;
     } else if (shouldRefuse(nowNs)) {
       overloadedUntilNs = nowNs + LIMITS.maxOverloadWaitNs();
@@ -90,6 +113,7 @@ final class Backlog<T> {
 
   T removeFirst(long nowNs) {
     recordService(nowNs);
+    servedCount++;
     return queue.removeFirst().element();
   }
 
@@ -132,10 +156,15 @@ final class Backlog<T> {
       return getWaitNs(nowNs) > LIMITS.targetDelayNs();
     }
     sampleProgress(nowNs);
-    boolean isGrowing =
-        nowNs - lastEmptyNs - getStalledNs(nowNs) > LIMITS.overloadDelayNs()
-            && !isShrinking
-            && !wasInterrupted;
+    long serviceNs = nowNs - lastEmptyNs - getStalledNs(nowNs);
+    boolean drainsInTime =
+        (double) queue.size() * serviceNs < (double) servedCount * LIMITS.burstDelayNs();
+    if (isCompilerBusy
+        && drainsInTime
+        && (isShrinking || nowNs - lastEmptyNs <= LIMITS.burstDelayNs())) {
+      return false;
+    }
+    boolean isGrowing = serviceNs > LIMITS.overloadDelayNs() && !isShrinking && !wasInterrupted;
     return getWaitNs(nowNs) > LIMITS.maxOverloadWaitNs()
         && (isGrowing || nowNs - lastEmptyNs > LIMITS.burstDelayNs());
   }
@@ -146,6 +175,17 @@ final class Backlog<T> {
       isShrinking = queue.size() < sampledSize * 0.95;
       sampledSize = queue.size();
       sampleNs = nowNs;
+      sampleCompiler(nowNs);
+    }
+  }
+
+  /** Most queues empty within one interval, and never read the compilation time. */
+  private void sampleCompiler(long nowNs) {
+    long durationNs = nowNs - lastEmptyNs - SAMPLE_INTERVAL_NS;
+    if (durationNs >= 0) {
+      long compilationNs = compilationTimeNs.getAsLong();
+      firstCompilationNs = firstCompilationNs < 0 ? compilationNs : firstCompilationNs;
+      isCompilerBusy = (compilationNs - firstCompilationNs) * BUSY_COMPILER_DIVISOR > durationNs;
     }
   }
 

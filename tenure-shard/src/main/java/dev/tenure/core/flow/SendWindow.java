@@ -22,7 +22,7 @@ public final class SendWindow {
 
   private final Scheduler scheduler;
   private int capacity;
-  private final Backlog<Waiter> backlog = new Backlog<>();
+  private final Backlog<Waiter> backlog;
   private int unansweredCount;
   private long lastSentNs;
 
@@ -33,6 +33,7 @@ public final class SendWindow {
 
   public SendWindow(Scheduler scheduler, int shardCount) {
     this.scheduler = scheduler;
+    this.backlog = new Backlog<>(scheduler::getCompilationTimeNs);
     setShardCount(shardCount);
   }
 

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BacklogTest {
-  private final Backlog<Long> backlog = new Backlog<>();
+  private long compilationNs;
+  private final Backlog<Long> backlog = new Backlog<>(() -> compilationNs);
+  private boolean isCompiling;
   private long nowMs;
   private long firstRefusalMs = -1;
   private long lastServedWaitMs;
@@ -53,6 +57,34 @@ class BacklogTest {
 
     assertThat(firstRefusalMs).isNegative();
     assertThat(backlog.isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void burstOfOneAndAHalfSecondsIsRefusedOnlyIfTheCodeIsCompiled(boolean isCompiled) {
+    isCompiling = !isCompiled;
+    runQueue(500, 16, 3);
+    runQueue(1_000, 7, 6);
+    runQueue(2_000, 2, 8);
+
+    assertThat(firstRefusalMs >= 0).isEqualTo(isCompiled);
+    assertThat(backlog.isEmpty()).isTrue();
+  }
+
+  @Test
+  void fivefoldOverloadIsRefusedAfterOneSecondDuringCompilation() {
+    isCompiling = true;
+    runQueue(2_000, 5, 1);
+
+    assertThat(firstRefusalMs).isBetween(1_000L, 1_010L);
+  }
+
+  @Test
+  void twofoldOverloadIsRefusedAfterThreeSecondsDuringCompilation() {
+    isCompiling = true;
+    runQueue(4_000, 2, 1);
+
+    assertThat(firstRefusalMs).isBetween(2_990L, 3_010L);
   }
 
   @Test
@@ -107,6 +139,7 @@ class BacklogTest {
   private void runQueue(int durationMs, int arrivalsPerMs, int removalsPerMs) {
     for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
       long nowNs = TimeUnit.MILLISECONDS.toNanos(nowMs);
+      compilationNs += isCompiling ? 500_000 : 0;
       for (int count = 0; count < arrivalsPerMs; count++) {
         if (!backlog.tryAdd(nowMs, nowNs) && firstRefusalMs < 0) {
           firstRefusalMs = nowMs;
