@@ -12,6 +12,8 @@ import dev.tenure.core.environment.Tracer;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.replication.ReplicationHost;
+import dev.tenure.core.shard.ShardHost;
+import dev.tenure.core.shard.ShardLeader;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.server.fault.FaultInjection;
 import dev.tenure.server.http.EventRoutes;
@@ -181,6 +183,20 @@ public final class NodeServer implements Closeable {
     return () ->
         threadIds.stream().mapToLong(ManagementFactory.getThreadMXBean()::getThreadCpuTime).sum()
             / threadIds.size();
+  }
+
+  /** Runs {@code task} on the loop that leads {@code shard}, if there is one, and waits for it. */
+  public void runOnLeader(int shard, Consumer<ShardLeader> task) {
+    runOnNodes(
+            (node, onDone) -> {
+              ShardHost host = node.getShardHost();
+              ShardLeader leader = host == null ? null : host.getLeader(shard);
+              if (leader != null) {
+                task.accept(leader);
+              }
+              onDone.run();
+            })
+        .join();
   }
 
   private static List<LoopStorage> openStorages(

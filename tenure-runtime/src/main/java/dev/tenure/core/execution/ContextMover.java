@@ -49,6 +49,7 @@ final class ContextMover {
   private final OwnershipGraph graph;
   private final int destination;
   private final Policy policy;
+  private final List<ContextUnits> queue = new ArrayList<>();
   private final Set<ContextKey> visited = new HashSet<>();
   private final Map<ContextKey, ContextKey> rootsByMember = new HashMap<>();
   private int movedCount;
@@ -79,7 +80,6 @@ final class ContextMover {
   int moveContexts(List<ContextUnits> roots, int maxDescendants) {
     // The move's time bounds those of earlier writers, and so carries them to the destination.
     transaction.getView().recordTimeRead();
-    List<ContextUnits> queue = new ArrayList<>();
     for (ContextUnits root : roots) {
       root.claimHeader();
       if (root.getShard() != destination && visited.add(root.getKey())) {
@@ -93,13 +93,28 @@ final class ContextMover {
           source -> {
             if (canMoveNext(rootCount)) {
               movedCount++;
-              enqueueMembers(source, queue, (long) rootCount + maxDescendants);
+              enqueueMembers(source, (long) rootCount + maxDescendants);
               moveContext(source);
               policy.recordMove(source, getRoot(source.getKey()));
             }
           });
     }
     return movedCount;
+  }
+
+  /** Returns the members that the move's budget has left behind their owners. */
+  List<SubtreeMember> listRemainingMembers() {
+    return queue.stream()
+        .skip(movedCount)
+        .map(member -> new SubtreeMember(member.getKey(), getRoot(member.getKey())))
+        .toList();
+  }
+
+  /** Makes a later move report {@code member} and its descendants with that root. */
+  void addMember(SubtreeMember member) {
+    if (!member.context().equals(member.root())) {
+      rootsByMember.put(member.context(), member.root());
+    }
   }
 
   private ContextKey getRoot(ContextKey context) {
@@ -111,7 +126,7 @@ final class ContextMover {
         || (unitCount < SUBTREE_UNIT_BUDGET && byteCount < SUBTREE_BYTE_BUDGET);
   }
 
-  private void enqueueMembers(ContextUnits owner, List<ContextUnits> queue, long maxQueueSize) {
+  private void enqueueMembers(ContextUnits owner, long maxQueueSize) {
     if (queue.size() >= maxQueueSize || !policy.takesMembers(owner)) {
       return;
     }

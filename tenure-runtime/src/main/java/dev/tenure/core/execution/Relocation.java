@@ -26,6 +26,29 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
 
   private static final int MAX_DESCENDANTS_PER_ROOT = 64;
 
+  /** Bounds the members that one event of a spreading examines. */
+  private static final int MAX_SPREAD_DESCENDANTS = 16_384;
+
+  /**
+   * What one event has moved.
+   *
+   * @param remainingMembers those that have exceeded its budget, and still live at the source
+   */
+  public record Result(List<ContextHome> newHomes, List<SubtreeMember> remainingMembers) {
+    public static Result decode(byte[] result) {
+      ByteReader reader = new ByteReader(result);
+      return new Result(
+          reader.readList(ContextHome::readFrom), reader.readList(SubtreeMember::readFrom));
+    }
+
+    byte[] encode() {
+      return new ByteWriter()
+          .writeList(newHomes, ContextHome::writeTo)
+          .writeList(remainingMembers, SubtreeMember::writeTo)
+          .toByteArray();
+    }
+  }
+
   static Relocation readFrom(ByteReader reader) {
     return new Relocation(
         reader.readVarInt(), reader.readBoolean() ? Displacement.Cause.readFrom(reader) : null);
@@ -36,9 +59,13 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
     return cause == null ? writer : cause.writeTo(writer);
   }
 
-  /** Moves {@code keys}, of which owners precede their members, and returns their new homes. */
-  List<ContextHome> moveContexts(
-      List<ContextKey> keys, Transaction transaction, OwnershipGraph graph) {
+  /** Moves {@code members}, of which owners come first. A spreading takes whole subtrees. */
+  Result moveContexts(
+      List<SubtreeMember> members,
+      boolean isSpreading,
+      Transaction transaction,
+      OwnershipGraph graph) {
+    List<ContextKey> keys = members.stream().map(SubtreeMember::context).toList();
     Records records = new Records(transaction, graph);
     List<ContextUnits> roots = new ArrayList<>();
     transaction.forEachBatchingMisses(
@@ -54,15 +81,16 @@ public record Relocation(int destinationShard, Displacement.@Nullable Cause caus
             }
           }
         });
-    var _ =
-        new ContextMover(transaction, graph, destinationShard, records)
-            .moveContexts(
-                roots, cause == null ? Integer.MAX_VALUE : MAX_DESCENDANTS_PER_ROOT * roots.size());
+    ContextMover mover = new ContextMover(transaction, graph, destinationShard, records);
+    members.forEach(mover::addMember);
+    int maxDescendants =
+        isSpreading ? MAX_SPREAD_DESCENDANTS : MAX_DESCENDANTS_PER_ROOT * roots.size();
+    var _ = mover.moveContexts(roots, cause == null ? Integer.MAX_VALUE : maxDescendants);
     if (cause == null) {
       // A record outlives a deleted context, and one that is already at its origin.
       keys.forEach(key -> records.source.deleteUnit(key.encode()));
     }
-    return records.newHomes;
+    return new Result(records.newHomes, isSpreading ? mover.listRemainingMembers() : List.of());
   }
 
   /** An operator's move deletes the record, and so cancels a return that has been decided. */

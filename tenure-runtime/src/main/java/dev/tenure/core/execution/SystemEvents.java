@@ -1,6 +1,5 @@
 package dev.tenure.core.execution;
 
-import dev.tenure.core.cache.ContextHome;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.listing.ContextFilter;
@@ -66,14 +65,22 @@ public final class SystemEvents {
 
   /** Returns the payload of an event, for the home shard of {@code contexts}, that moves them. */
   public static byte[] encodeRelocation(Relocation relocation, List<ContextKey> contexts) {
-    byte[] arguments =
-        relocation.writeTo(new ByteWriter()).writeList(contexts, ContextKey::writeTo).toByteArray();
-    return Invocation.ofSystemEvent(SystemContexts.DISPLACEMENTS, RELOCATE, arguments).encode();
+    return encodeRelocation(
+        relocation, contexts.stream().map(SubtreeMember::ofRoot).toList(), false);
   }
 
-  /** Returns the new homes of the contexts that a relocation with {@code result} moved. */
-  public static List<ContextHome> decodeNewHomes(byte[] result) {
-    return new ByteReader(result).readList(ContextHome::readFrom);
+  /**
+   * Like {@link #encodeRelocation(Relocation, List)}. The result is a {@link Relocation.Result}.
+   */
+  public static byte[] encodeRelocation(
+      Relocation relocation, List<SubtreeMember> members, boolean isSpreading) {
+    ByteWriter arguments =
+        relocation
+            .writeTo(new ByteWriter())
+            .writeList(members, SubtreeMember::writeTo)
+            .writeBoolean(isSpreading);
+    return Invocation.ofSystemEvent(SystemContexts.DISPLACEMENTS, RELOCATE, arguments.toByteArray())
+        .encode();
   }
 
   /** Returns how many contexts a move or a relocation with {@code result} moved. */
@@ -310,9 +317,12 @@ public final class SystemEvents {
 
   private static byte[] relocateContexts(
       ByteReader arguments, Transaction transaction, OwnershipGraph graph) {
-    List<ContextHome> newHomes =
-        Relocation.readFrom(arguments)
-            .moveContexts(arguments.readList(ContextKey::readFrom), transaction, graph);
-    return new ByteWriter().writeList(newHomes, ContextHome::writeTo).toByteArray();
+    return Relocation.readFrom(arguments)
+        .moveContexts(
+            arguments.readList(SubtreeMember::readFrom),
+            arguments.readBoolean(),
+            transaction,
+            graph)
+        .encode();
   }
 }

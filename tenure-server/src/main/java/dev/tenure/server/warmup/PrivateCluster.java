@@ -107,6 +107,14 @@ final class PrivateCluster implements Closeable {
     }
   }
 
+  /** Spreads {@code shard} after its next {@code visitCount} visits. */
+  void forceSpreading(int shard, int visitCount) {
+    for (NodeServer server : servers) {
+      server.runOnLeader(
+          shard, leader -> leader.getEventCoordinator().getRelocation().forceSpreading(visitCount));
+    }
+  }
+
   List<ClassLoader> listApplicationClassLoaders() {
     return servers.stream().map(server -> server.getApplication().code().getClassLoader()).toList();
   }

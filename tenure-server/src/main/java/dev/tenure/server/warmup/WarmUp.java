@@ -98,7 +98,7 @@ public final class WarmUp {
     try (PrivateCluster cluster = new PrivateCluster(clusterSize);
         TenureClient client = cluster.start(usesTls, failureHandler)) {
       RETAINED_CLASS_LOADERS.addAll(cluster.listApplicationClassLoaders());
-      Workload workload = new Workload(client);
+      Workload workload = new Workload(cluster, client);
       FutureTask<HotReport> profile = new FutureTask<>(cluster::profileAccess);
       Thread.ofPlatform().name("tenure-warm-up-profile").daemon().start(profile);
       while (remainingEventCount.get() > 0 && awaitIdleNode()) {

@@ -81,7 +81,10 @@ final class Workload {
      * All events at once, to one shard, which fills its windows and queues. Compiled code that has
      * never seen a backlog would be discarded at the first real one, when speed is needed most.
      */
-    BURST
+    BURST,
+
+    /** Orders at one warehouse, while its budget is split into shares and its products move. */
+    SPREADING
   }
 
   private static final List<BatchKind> BATCH_KINDS =
@@ -91,6 +94,7 @@ final class Workload {
           BatchKind.RACE,
           BatchKind.SALES,
           BatchKind.BURST,
+          BatchKind.SPREADING,
           BatchKind.MIXED,
           BatchKind.RACE,
           BatchKind.SALES);
@@ -100,25 +104,39 @@ final class Workload {
   private static final int MAX_CONTENDED_ORDER_COUNT = 48;
   private static final int CUSTOMERS_PER_CONTENDER = 3;
 
+  private static final int SPREAD_WAREHOUSE_INDEX = WAREHOUSE_COUNT + 1;
+  private static final Ref<Warehouse> SPREAD_WAREHOUSE =
+      Ref.of(Warehouse.class, "w" + SPREAD_WAREHOUSE_INDEX);
+  private static final int MAX_SPREAD_ORDER_COUNT = 1_000_000;
+  private static final int SPREADING_SAMPLE_SIZE = 64;
+
+  /** So few shards order there that each reads the budget often enough for a standing copy. */
+  private static final int SPREAD_CUSTOMER_SHARD_COUNT = 4;
+
   private record Order(int customerIndex, Ref<Lot> lot) {}
 
+  private final PrivateCluster cluster;
   private final TenureClient client;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<Order> openOrders = new ConcurrentLinkedQueue<>();
   private final Queue<Order> contendedOrders = new ConcurrentLinkedQueue<>();
+  private final Queue<Order> spreadOrders = new ConcurrentLinkedQueue<>();
+  private final List<Integer> spreadCustomerIndexes = new ArrayList<>();
   private final AtomicInteger committedCount = new AtomicInteger();
   private final SalesWorkload sales;
   private int customerCount;
   private int batchCount;
 
-  /** Creates the contexts on the empty cluster of {@code client}. */
-  Workload(TenureClient client) {
+  /** Creates the contexts on the empty {@code cluster}, to which {@code client} is connected. */
+  Workload(PrivateCluster cluster, TenureClient client) {
+    this.cluster = cluster;
     this.client = client.withDirectCallbacks();
     client.create(Company::new, COMPANY.getId());
     for (int index = 0; index < WAREHOUSE_COUNT; index++) {
       createWarehouse(getWarehouse(index), index, MAX_WAREHOUSE_ORDER_COUNT);
     }
     createWarehouse(CONTENDED_WAREHOUSE, WAREHOUSE_COUNT, MAX_CONTENDED_ORDER_COUNT);
+    createWarehouse(SPREAD_WAREHOUSE, SPREAD_WAREHOUSE_INDEX, MAX_SPREAD_ORDER_COUNT);
     sales = new SalesWorkload(this.client, random);
   }
 
@@ -134,6 +152,9 @@ final class Workload {
       sales.startRound();
     } else if (batchCount == IDLE_BATCH_NUMBER) {
       Thread.sleep(IDLE_DURATION);
+    }
+    if (kind == BatchKind.SPREADING) {
+      cluster.forceSpreading(client.getHashShard(SPREAD_WAREHOUSE), SPREADING_SAMPLE_SIZE);
     }
     int concurrency = kind == BatchKind.BURST ? eventCount : random.nextInt(2, MAX_CONCURRENCY + 1);
     Semaphore permits = new Semaphore(concurrency);
@@ -182,7 +203,7 @@ final class Workload {
         .forEach(CompletableFuture::join);
   }
 
-  private static CompletableFuture<Outcome<Void>> importCustomers(
+  private CompletableFuture<Outcome<Void>> importCustomers(
       TenureClient shardClient, List<Integer> indexes) {
     List<Customer.Definition> definitions = new ArrayList<>();
     List<Company.Registration> registrations = new ArrayList<>();
@@ -197,6 +218,10 @@ final class Workload {
       if (index % CUSTOMERS_PER_CONTENDER == 0) {
         warehouses.add(asContext(CONTENDED_WAREHOUSE));
       }
+      if (client.getHashShard(customer) < SPREAD_CUSTOMER_SHARD_COUNT) {
+        warehouses.add(asContext(SPREAD_WAREHOUSE));
+        spreadCustomerIndexes.add(index);
+      }
       registrations.add(new Company.Registration(asContext(customer), warehouses));
     }
     return shardClient
@@ -210,7 +235,16 @@ final class Workload {
       case RACE -> submitContendedEvent();
       case SALES -> sales.submitEvent(getCustomer(random.nextInt(customerCount)));
       case BURST -> submitBurstEvent();
+      case SPREADING -> submitSpreadEvent();
     };
+  }
+
+  private CompletableFuture<Outcome<Integer>> submitSpreadEvent() {
+    int customerIndex = spreadCustomerIndexes.get(random.nextInt(spreadCustomerIndexes.size()));
+    Order order = new Order(customerIndex, chooseLot(SPREAD_WAREHOUSE_INDEX));
+    return spreadOrders.isEmpty() || random.nextBoolean()
+        ? placeOrder(spreadOrders, order)
+        : changeOldestOrder(spreadOrders, order, _ -> chooseLot(SPREAD_WAREHOUSE_INDEX));
   }
 
   private CompletableFuture<Outcome<Integer>> submitBurstEvent() {

@@ -102,7 +102,7 @@ class WarmUpIT {
     try (PrivateCluster cluster = new PrivateCluster(PrivateCluster.Size.SMALL);
         TenureClient client = cluster.start(/* usesTls= */ false, failures::add);
         AdminSession session = cluster.openAdminSession()) {
-      Workload workload = new Workload(client);
+      Workload workload = new Workload(cluster, client);
 
       await()
           .atMost(TIMEOUT)
@@ -110,7 +110,12 @@ class WarmUpIT {
           .untilAsserted(() -> {
             workload.runBatch(250);
             for (String name :
-                List.of("coordinator.adopted_grants", "gate.closings", "event.large_plans")) {
+                List.of(
+                    "coordinator.adopted_grants",
+                    "gate.closings",
+                    "event.large_plans",
+                    "shares.uses",
+                    "relocation.spread_contexts")) {
               assertThat(cluster.getAddresses())
                   .as(name)
                   .anyMatch(

@@ -24,6 +24,12 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
   /** A holder is presumed stalled after this long. */
   static final long STALL_TIMEOUT_NS = 30_000_000;
 
+  /**
+   * Nothing overtakes an exclusively admitted waiter until a holder has this age. On an overloaded
+   * shard every hold outlasts {@link #STALL_TIMEOUT_NS}, so a move would starve there.
+   */
+  private static final long EXCLUSIVE_STALL_TIMEOUT_NS = 300_000_000;
+
   private static final long REPORT_INTERVAL_NS = 10_000_000;
 
   /** Amortizes {@link #recomputeUpdateBits}, which visits every held unit. */
@@ -441,9 +447,13 @@ final class ContextAccess extends HashChains.Entry<ContextAccess> {
     if (!isStalled(oldest, request, nowNs)) {
       return;
     }
-    request.isStalled = true;
-    request.stalledHolder = oldest.acquisition;
-    request.stalledHolderSinceNs = oldest.sinceNs;
+    if (!Demand.isExclusiveRank(request.demand.rank())
+        || nowNs - oldest.sinceNs > EXCLUSIVE_STALL_TIMEOUT_NS
+        || oldest.acquisition.listener.needsSilentShard()) {
+      request.isStalled = true;
+      request.stalledHolder = oldest.acquisition;
+      request.stalledHolderSinceNs = oldest.sinceNs;
+    }
     if (nowNs - unit.lastReportNs >= REPORT_INTERVAL_NS) {
       unit.lastReportNs = nowNs;
       for (ContextRequest holder = oldest;

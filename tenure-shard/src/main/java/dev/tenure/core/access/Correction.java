@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.UnitKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public record Correction(Kind kind, ContextKey context, byte[] key, byte @Nullab
         ContextKey.readFrom(reader),
         reader.readBytes(),
         reader.readNullableBytes());
+  }
+
+  /** Returns whether the context has moved away from the shard, or has been deleted. */
+  public boolean isDeparture() {
+    return kind == Kind.HEADER && !Header.isResident(value);
   }
 
   /** Returns this correction or, if its value is large, one that makes the next run fetch it. */

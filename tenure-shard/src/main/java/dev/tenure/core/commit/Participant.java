@@ -360,10 +360,16 @@ public final class Participant {
           acquisition.releaseAccess();
         }
         List<Correction> sent = limitSize(corrections);
-        sendAnswer(new Stale(attemptId, sequence, sent));
         // The answer is retained for resends until the next plan, and nothing reserves its memory.
-        answer =
+        Stale retained =
             new Stale(attemptId, sequence, sent.stream().map(Correction::omitLargeValue).toList());
+        if (sent.stream().anyMatch(Correction::isDeparture)) {
+          // Until a move has committed, the next plan would find the context nowhere.
+          sendAfterCommit(retained);
+        } else {
+          sendAnswer(new Stale(attemptId, sequence, sent));
+          answer = retained;
+        }
         return;
       }
       grantAccess();
@@ -440,6 +446,17 @@ public final class Participant {
       }
       id = null;
       answer = null;
+    }
+
+    void sendAfterCommit(Stale stale) {
+      answer = null;
+      leader
+          .getLog()
+          .runAfterCommit(() -> {
+            if (sequence == stale.sequence()) {
+              sendAnswer(stale);
+            }
+          });
     }
 
     void sendAnswer(Answer next) {

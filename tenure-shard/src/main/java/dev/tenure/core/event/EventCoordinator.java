@@ -189,7 +189,10 @@ public final class EventCoordinator {
   }
 
   /** Corrects the cached routes, so that no plan has to fail at the contexts' former shard. */
-  public void handleMoved(Moved notice) {
+  public void handleMoved(int fromShard, Moved notice) {
+    if (notice.contended().isEmpty()) {
+      leader.getLinks().getSendWindow(fromShard).throttleBacklog();
+    }
     notice.newHomes().forEach(nodeState::recordMove);
     // Each node would otherwise hold these across round trips until it has queued too.
     notice.contended().forEach(context -> handleContended(new Contended(context, UnitKeys.HEADER)));

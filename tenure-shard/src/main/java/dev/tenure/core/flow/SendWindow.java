@@ -14,6 +14,11 @@ import dev.tenure.core.refusal.Refusal;
 public final class SendWindow {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
 
+  private static final int THROTTLE_DIVISOR = 2;
+
+  /** Longer than one move on an overloaded shard. */
+  private static final long THROTTLE_DURATION_NS = 300_000_000;
+
   /** An event that waits for room in the window. */
   public interface Waiter {
     /** The window has room, or else the event {@code isOverdue} and should be refused. */
@@ -29,6 +34,7 @@ public final class SendWindow {
   /** When the latest message was sent to the idle window, or sent and since answered. */
   private long responsiveNs;
 
+  private long throttledUntilNs = Long.MIN_VALUE;
   private boolean isResumeScheduled;
 
   public SendWindow(Scheduler scheduler, int shardCount) {
@@ -47,10 +53,8 @@ public final class SendWindow {
    */
   public boolean isFull() {
     long nowNs = scheduler.getNowNs();
-    boolean isResponsive = nowNs - responsiveNs < LIMITS.targetDelayNs() / 2;
     return isResumeScheduled
-        || (unansweredCount >= capacity * (isResponsive ? LIMITS.burstFactor() : 1)
-            && nowNs - lastSentNs < LIMITS.slowEventNs());
+        || (unansweredCount >= getLimit(nowNs) && nowNs - lastSentNs < LIMITS.slowEventNs());
   }
 
   /**
@@ -73,6 +77,16 @@ public final class SendWindow {
     return backlog.addRetryAfter(refusal, scheduler.getNowNs());
   }
 
+  /**
+   * Shrinks the window for a while if events wait for it, because the shard is moving contexts
+   * away. Each step of a move waits there behind all unanswered messages.
+   */
+  public void throttleBacklog() {
+    if (!backlog.isEmpty()) {
+      throttledUntilNs = scheduler.getNowNs() + THROTTLE_DURATION_NS;
+    }
+  }
+
   public void addMessage() {
     lastSentNs = scheduler.getNowNs();
     if (unansweredCount++ == 0) {
@@ -90,6 +104,14 @@ public final class SendWindow {
       isResumeScheduled = true;
       scheduler.runBeforeFlush(this::resumeDeferred);
     }
+  }
+
+  private int getLimit(long nowNs) {
+    if (nowNs < throttledUntilNs) {
+      return Math.ceilDiv(capacity, THROTTLE_DIVISOR);
+    }
+    boolean isResponsive = nowNs - responsiveNs < LIMITS.targetDelayNs() / 2;
+    return capacity * (isResponsive ? LIMITS.burstFactor() : 1);
   }
 
   private void resumeDeferred() {

@@ -57,7 +57,7 @@ public final class Ticker {
   }
 
   /** Returns whether the loop's iterations last longer than the interval between ticks. */
-  boolean isLoopBusy() {
+  public boolean isLoopBusy() {
     return meanWorkDelayNs > LIMITS.tickIntervalNs() / 2;
   }
 

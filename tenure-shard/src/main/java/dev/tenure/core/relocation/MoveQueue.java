@@ -4,6 +4,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ShardMessage.Moved;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.execution.Relocation;
+import dev.tenure.core.execution.SubtreeMember;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
@@ -71,16 +72,17 @@ final class MoveQueue {
       return kind == Kind.GATHERED;
     }
 
-    byte[] encodeMove(List<ContextKey> roots) {
+    byte[] encodeMove(List<SubtreeMember> roots) {
       return kind == Kind.SPLIT
-          ? SystemEvents.encodeMove(roots, relocation.destinationShard(), MAX_SPLIT_DESCENDANTS)
-          : SystemEvents.encodeRelocation(relocation, roots);
+          ? SystemEvents.encodeMove(
+              listContexts(roots), relocation.destinationShard(), MAX_SPLIT_DESCENDANTS)
+          : SystemEvents.encodeRelocation(relocation, roots, kind == Kind.SPREAD);
     }
   }
 
   private final LeaderTerm leader;
   private final RelocationController.Mover mover;
-  private final SequencedMap<Goal, Deque<ContextKey>> queuedRoots = new LinkedHashMap<>();
+  private final SequencedMap<Goal, Deque<SubtreeMember>> queuedRoots = new LinkedHashMap<>();
 
   /** The contexts whose move is queued or running, or has lately failed. */
   private final Set<ContextKey> movingContexts = new HashSet<>();
@@ -104,15 +106,28 @@ final class MoveQueue {
 
   /** Queues those of {@code roots} that are movable and not moving. Gatherings go first. */
   void addMoves(Kind kind, Relocation relocation, List<ContextKey> roots) {
-    List<ContextKey> added =
-        roots.stream().filter(this::isMovable).filter(movingContexts::add).toList();
+    addMoves(
+        new Goal(kind, relocation),
+        roots.stream().map(SubtreeMember::ofRoot).toList(),
+        /* goesFirst= */ kind == Kind.GATHERED);
+  }
+
+  /** Makes the other shards throttle their prepares before the first move has ended. */
+  void announceSpreading() {
+    announceMove(new Moved(List.of(), List.of()));
+  }
+
+  private void addMoves(Goal goal, List<SubtreeMember> roots, boolean goesFirst) {
+    List<SubtreeMember> added =
+        roots.stream()
+            .filter(root -> isMovable(root.context()) && movingContexts.add(root.context()))
+            .toList();
     if (added.isEmpty()) {
       return;
     }
-    Goal goal = new Goal(kind, relocation);
-    Deque<ContextKey> queue = queuedRoots.computeIfAbsent(goal, _ -> new ArrayDeque<>());
+    Deque<SubtreeMember> queue = queuedRoots.computeIfAbsent(goal, _ -> new ArrayDeque<>());
     queue.addAll(added);
-    if (goal.isGathering()) {
+    if (goesFirst) {
       queuedRoots.putFirst(goal, queue);
     }
     // The caller may be inside the access table or an attempt.
@@ -122,14 +137,14 @@ final class MoveQueue {
   private void startMoves() {
     while (!queuedRoots.isEmpty()
         && runningCount < getMaxRunningCount(queuedRoots.firstEntry().getKey().kind())) {
-      Map.Entry<Goal, Deque<ContextKey>> next = queuedRoots.pollFirstEntry();
-      List<ContextKey> roots = new ArrayList<>();
+      Map.Entry<Goal, Deque<SubtreeMember>> next = queuedRoots.pollFirstEntry();
+      List<SubtreeMember> roots = new ArrayList<>();
       long byteCount = 0;
       while (roots.size() < MAX_ROOTS_PER_MOVE
           && byteCount < BATCH_BYTES
           && !next.getValue().isEmpty()) {
         roots.add(next.getValue().remove());
-        byteCount += leader.getStore().getByteCount(roots.getLast());
+        byteCount += leader.getStore().getByteCount(roots.getLast().context());
       }
       if (!next.getValue().isEmpty()) {
         queuedRoots.putFirst(next.getKey(), next.getValue());
@@ -149,35 +164,45 @@ final class MoveQueue {
     };
   }
 
-  private void startMove(Goal goal, List<ContextKey> roots) {
+  private void startMove(Goal goal, List<SubtreeMember> roots) {
     runningCount++;
     mover.startMove(
         goal.encodeMove(roots),
         result -> {
           runningCount--;
+          List<ContextKey> contexts = listContexts(roots);
           if (result == null) {
             leader.incrementCounter("relocation.failed_moves");
-            leader.scheduleTask(RETRY_DELAY_NS, () -> roots.forEach(movingContexts::remove));
+            leader.scheduleTask(RETRY_DELAY_NS, () -> contexts.forEach(movingContexts::remove));
           } else {
-            leader
-                .getEnvironment()
-                .counters()
-                .getCounter(goal.kind().counterName)
-                .add(SystemEvents.decodeMovedCount(result));
-            roots.forEach(movingContexts::remove);
-            if (goal.isGathering() || goal.kind() == Kind.SPREAD) {
-              announceMove(
-                  new Moved(
-                      SystemEvents.decodeNewHomes(result), goal.isGathering() ? roots : List.of()));
-            }
+            contexts.forEach(movingContexts::remove);
+            handleResult(goal, contexts, result);
           }
           leader.scheduleTask(0, this::startMoves);
         });
   }
 
+  private void handleResult(Goal goal, List<ContextKey> roots, byte[] result) {
+    leader
+        .getEnvironment()
+        .counters()
+        .getCounter(goal.kind().counterName)
+        .add(SystemEvents.decodeMovedCount(result));
+    if (goal.isGathering() || goal.kind() == Kind.SPREAD) {
+      Relocation.Result moved = Relocation.Result.decode(result);
+      announceMove(new Moved(moved.newHomes(), goal.isGathering() ? roots : List.of()));
+      // Their events need both shards until they have followed.
+      addMoves(goal, moved.remainingMembers(), /* goesFirst= */ true);
+    }
+  }
+
+  private static List<ContextKey> listContexts(List<SubtreeMember> members) {
+    return members.stream().map(SubtreeMember::context).toList();
+  }
+
   private void announceMove(Moved notice) {
     for (int shard = 0; shard < leader.getLinks().getShardCount(); shard++) {
-      leader.sendMessage(shard, notice, Urgency.SOON);
+      leader.sendMessage(shard, notice, Urgency.IMMEDIATE);
     }
   }
 }

@@ -86,6 +86,11 @@ public final class RelocationController {
     returns.recordRead(context);
   }
 
+  /** Makes the next {@code visitCount} visits a sample that spreads this shard, for a warm-up. */
+  public void forceSpreading(int visitCount) {
+    spreading.forceSpreading(visitCount);
+  }
+
   /** Starts to move {@code byteCount} bytes to {@code destinationShard}, unless a split runs. */
   public void splitShard(int destinationShard, long byteCount) {
     splitting.startSplit(destinationShard, byteCount);

@@ -21,27 +21,44 @@ final class Spreading {
   /** The clock is read once for this many visits. */
   private static final int VISITS_PER_CHECK = 256;
 
-  /** The least load of an interval, in which a typical shard coordinates some number of events. */
-  private record Load(long durationNs, double cpuShare, int visitsPerSecond, int visitsPerEvent) {}
-
-  /** With fewer visits, all shards are as busy, or this one coordinates contended events. */
-  private static final Load BUSY_PERIOD = new Load(PERIOD_NS, 0.5, 8_000, 4);
+  private static final int SAMPLE_SIZE = 2_048;
 
   /**
-   * Moves slow the whole cluster for seconds, so they start soon only if visits are most of the
-   * loop's work. A loop that waits for a core is saturated at about 0.7. journal/load-spreading.md
-   * has the measurements.
+   * The least load of an interval, in which a typical shard coordinates some number of events.
+   *
+   * @param lateShare the part of the interval in which the loop's own work delays its timers
+   */
+  private record Load(
+      long durationNs,
+      double cpuShare,
+      double lateShare,
+      int visitsPerSecond,
+      int visitsPerEvent) {}
+
+  /**
+   * With fewer visits, all shards are as busy, or this one coordinates contended events. The bounds
+   * are far below those of a trigger, since one period below them restarts the interval.
+   */
+  private static final Load BUSY_PERIOD = new Load(PERIOD_NS, 0.5, 0, 3_000, 3);
+
+  /**
+   * Spread events need more shards, so the fewer of the loop's events are visits, the longer it
+   * must be saturated. A loop that waits for a core is saturated at a CPU share of about 0.7, which
+   * only its timers show. journal/load-spreading.md has the measurements.
    */
   private static final List<Load> TRIGGERS =
       List.of(
-          new Load(300_000_000, 0.6, 15_000, 32),
-          new Load(300_000_000, 0.9, 8_000, 32),
-          new Load(4_000_000_000L, 0.95, 8_000, 4));
+          new Load(100_000_000, 0.6, 0, 15_000, 32),
+          new Load(300_000_000, 0.9, 0, 8_000, 32),
+          new Load(1_000_000_000, 0.6, 0.5, 15_000, 22),
+          new Load(4_000_000_000L, 0.6, 0.5, 6_000, 4),
+          new Load(4_000_000_000L, 0.95, 0, 8_000, 4));
 
   /** The work of the shard since an instant. */
   private final class Interval {
     private final long startNs = scheduler.getNowNs();
     private final long startCpuNs = scheduler.getCpuTimeNs();
+    private final long startLateNs = lateNs;
     private final long startVisitCount = visitCount;
     private final long startOwnEventCount = ownEventCount;
     private final VisitorActivity visitors = new VisitorActivity();
@@ -55,6 +72,7 @@ final class Spreading {
       long addedVisitCount = visitCount - startVisitCount;
       return durationNs >= (double) load.durationNs()
           && (double) (scheduler.getCpuTimeNs() - startCpuNs) >= load.cpuShare() * durationNs
+          && (double) (lateNs - startLateNs) >= load.lateShare() * durationNs
           && (double) addedVisitCount * 1e9 >= load.visitsPerSecond() * durationNs
           && addedVisitCount >= load.visitsPerEvent() * estimateEventsPerShard();
     }
@@ -72,6 +90,9 @@ final class Spreading {
 
   private final ResidentTree tree;
 
+  /** The sum of the periods that have ended with late timers. */
+  private long lateNs;
+
   private long visitCount;
   private long ownEventCount;
   private Interval period;
@@ -79,10 +100,11 @@ final class Spreading {
   /** The busy periods so far, if the last was one. */
   private @Nullable Interval busySpan;
 
-  /** Present with {@link #busySpan}. */
+  /** Present with {@link #busySpan}, or if it {@link #isForced}. */
   private @Nullable VisitSample sample;
 
   private boolean isSplitting;
+  private boolean isForced;
 
   Spreading(LeaderTerm leader, MoveQueue moves, CounterSplitter splitter) {
     this.leader = leader;
@@ -133,15 +155,28 @@ final class Spreading {
     countVisit();
   }
 
+  /** Spreads after the next {@code sampleSize} visits, whatever the load. */
+  void forceSpreading(int sampleSize) {
+    discardSample();
+    sample = new VisitSample(leader, sampleSize);
+    isForced = true;
+  }
+
   private void countVisit() {
-    if (++visitCount % VISITS_PER_CHECK != 0 || period.getDurationNs() < PERIOD_NS) {
+    visitCount++;
+    if (isForced && sample != null && sample.isComplete()) {
+      relieveShard(sample);
+      discardSample();
+    }
+    if (isForced || visitCount % VISITS_PER_CHECK != 0 || period.getDurationNs() < PERIOD_NS) {
       return;
     }
+    lateNs += leader.getTicker().isLoopBusy() ? period.getDurationNs() : 0;
     if (!period.hasLoad(BUSY_PERIOD) || isSplitting || !moves.isIdle()) {
       discardSample();
     } else if (busySpan == null || sample == null) {
       busySpan = period;
-      sample = new VisitSample(leader);
+      sample = new VisitSample(leader, SAMPLE_SIZE);
     } else if (sample.isComplete() && TRIGGERS.stream().anyMatch(busySpan::hasLoad)) {
       relieveShard(sample);
       discardSample();
@@ -155,6 +190,7 @@ final class Spreading {
   /** Events that wait behind a move would keep the counter, and so delay its split. */
   private void relieveShard(VisitSample visits) {
     isSplitting = true;
+    moves.announceSpreading();
     splitter.splitCounters(() -> {
       isSplitting = false;
       visits.spreadSubtrees(moves);
@@ -165,6 +201,7 @@ final class Spreading {
     if (sample != null) {
       splitter.discardSample();
     }
+    isForced = false;
     sample = null;
     busySpan = null;
   }

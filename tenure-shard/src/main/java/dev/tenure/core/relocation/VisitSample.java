@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Each child of one is the root of a subtree that can move.
  */
 final class VisitSample {
-  private static final int VISIT_COUNT = 2_048;
-  private static final int MIN_COMMON_COUNT = VISIT_COUNT / 4;
+  /** A context is common if one in this many visits needs it. */
+  private static final int MAX_VISITS_PER_COMMON_USE = 4;
 
   /** A subtree returns once its rate of use has fallen by at least this factor. */
   private static final int RETURN_RATE_DIVISOR = 8;
@@ -37,17 +37,19 @@ final class VisitSample {
   private final ResidentTree tree;
   private final long startNs;
   private final Map<ContextKey, Integer> counts = new LinkedHashMap<>();
+  private final int size;
   private int visitCount;
   private long durationNs;
 
-  VisitSample(LeaderTerm leader) {
+  VisitSample(LeaderTerm leader, int size) {
+    this.size = size;
     this.leader = leader;
     this.tree = new ResidentTree(leader.getStore());
     this.startNs = leader.getNowNs();
   }
 
   boolean isComplete() {
-    return visitCount == VISIT_COUNT;
+    return visitCount == size;
   }
 
   void addVisit(List<ContextClaims> contexts) {
@@ -78,16 +80,15 @@ final class VisitSample {
           new Displacement.Cause(
               Displacement.Cause.NOT_GATHERED,
               Math.max(1, (int) (minUsesPerSecond / RETURN_RATE_DIVISOR)));
-      // A move takes a limited size of members along, so each busy one is named.
       moves.addMoves(
           MoveQueue.Kind.SPREAD,
           new Relocation(shard, cause),
-          subtrees.stream().flatMap(subtree -> subtree.contexts.stream()).toList());
+          subtrees.stream().map(subtree -> subtree.contexts.getFirst()).toList());
     });
   }
 
   private void countVisit() {
-    if (++visitCount == VISIT_COUNT) {
+    if (++visitCount == size) {
       durationNs = Math.max(1, leader.getNowNs() - startNs);
     }
   }
@@ -132,7 +133,7 @@ final class VisitSample {
 
   private boolean isMovable(ContextKey context) {
     int count = counts.getOrDefault(context, 0);
-    return count > 0 && count < MIN_COMMON_COUNT;
+    return count > 0 && count < size / MAX_VISITS_PER_COMMON_USE;
   }
 
   /** Spreading never undoes a gathering. */

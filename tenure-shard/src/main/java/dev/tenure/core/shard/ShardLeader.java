@@ -222,7 +222,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Awaited awaited -> coordinator.handleAwaited(fromShard, awaited.attempt());
       case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
       case Contended contended -> events.handleContended(contended);
-      case Moved moved -> events.handleMoved(moved);
+      case Moved moved -> events.handleMoved(fromShard, moved);
       case Gather gather -> events.getRelocation().handleGather(fromShard, gather);
       case ShareReport report -> events.getShares().handleReport(report);
       case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());

@@ -131,6 +131,24 @@ class HotUnitTest {
   }
 
   @Test
+  void writersOvertakeAnExclusiveEventOnlyOnceItsHolderIsFarSlowerThanOnAnOverloadedShard() {
+    cluster.getLeaderNode(0).stallReplication();
+    cluster.submitEvent(0, run -> run.addBelowLimit(hot, 0, 100));
+    cluster.clock.runFor(5);
+    Call reader = cluster.submitExclusiveEvent(1, hot, run -> run.readField(hot, 0));
+    cluster.clock.runFor(5);
+
+    Call writer = cluster.submitEvent(2, run -> run.addBelowLimit(hot, 0, 100));
+    cluster.clock.runFor(200);
+    assertThat(writer.replies).isEmpty();
+    cluster.clock.runFor(200);
+    assertThat(writer.replies).hasSize(1);
+    assertThat(reader.replies).isEmpty();
+    cluster.replaceLeader(0, false);
+    assertThat(reader.awaitResult()).isEqualTo("1");
+  }
+
+  @Test
   void exactReadIsNotStarvedByEventsThatOnlyCompareTheCounter() {
     Script compare = run -> run.requireNonNegative(hot, 0) + run.addBelowLimit(student, 0, 1_000);
     submitEveryMillisecond(10, compare);

@@ -133,17 +133,14 @@ class CpuOverloadTest {
   }
 
   @Nested
-  @TenureTest(
-      value = CounterGroup.class,
-      nodeCount = 8,
-      placement = PlacementPolicy.SCATTER,
-      disabledFeatures = "shares")
+  @TenureTest(value = CounterGroup.class, nodeCount = 8, placement = PlacementPolicy.SCATTER)
   class WithBalancerAndOnePhaseCommits {
-    /** The relieved node handles one message for each event, unless its counter is split. */
+    /** The counter is split, after which only the offered load bounds the goodput. */
     @Test
     void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
       assertThreefoldLoadKeepsGoodput(
-          ONE_PHASE_CAPACITY, WithBalancer.MESSAGES_PER_SECOND, /* expectedHandoverCount= */ 1);
+          ONE_PHASE_CAPACITY, Integer.MAX_VALUE, /* expectedHandoverCount= */ 1);
+      assertThat(getCount("shares.splits")).isOne();
     }
   }
 

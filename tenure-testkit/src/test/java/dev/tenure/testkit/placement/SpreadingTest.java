@@ -8,6 +8,7 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.node.ContextMoveRequest;
+import dev.tenure.core.relocation.ResidentTree;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.scenario.SplitCounters;
@@ -35,6 +36,9 @@ class SpreadingTest {
   /** A prepare and a commit for each event then take nearly all of the loop's time. */
   private static final Duration SATURATING_MESSAGE_COST = Duration.ofNanos(40_000);
 
+  /** Shard 0 can serve about half of these. */
+  private static final int STEP_EVENTS_PER_MS = 30;
+
   private SimulatedCluster cluster;
   private TenureClient client;
   private Ref<TreeNode> root;
@@ -42,10 +46,14 @@ class SpreadingTest {
   private List<Ref<TreeNode>> branches;
 
   private void createTree(int visitorCount, boolean commitsInOnePhase) {
+    createTree(NODE_COUNT, visitorCount, commitsInOnePhase);
+  }
+
+  private void createTree(int nodeCount, int visitorCount, boolean commitsInOnePhase) {
     ProtocolOptions options =
         ProtocolOptions.parse(commitsInOnePhase ? List.of() : List.of("one-phase-commit"));
     cluster =
-        Clusters.createBuilder(NODE_COUNT)
+        Clusters.createBuilder(nodeCount)
             .configureNodes(
                 config -> config.setShardCount(visitorCount + 1).setProtocolOptions(options))
             .start();
@@ -103,6 +111,53 @@ class SpreadingTest {
   }
 
   @Test
+  void stepFarBeyondTheCapacityOfOneShardRefusesNothing() {
+    // With few other shards, the slow loop has enough time once shard 0 is relieved.
+    createTree(3 * NODE_COUNT, MANY_VISITORS, /* commitsInOnePhase= */ true);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
+    runEvents(200);
+    long fetchCount = cluster.getCounters().get("cache.fetches");
+
+    sendEvents(STEP_EVENTS_PER_MS, 1_400, this::submitIncrement).forEach(Outcome::getOrThrow);
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+    // A plan that is turned back before the notice of the move searches for the new home.
+    assertThat(cluster.getCounters().get("cache.fetches") - fetchCount).isLessThan(200);
+    assertThat(cluster.getCounters()).doesNotContainKey("relocation.failed_moves");
+  }
+
+  @Test
+  void membersBeyondTheBudgetOfOneMoveFollowAsPartOfTheSameSubtree() {
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
+    Ref<TreeNode> branch = findMovableBranch();
+    List<Ref<TreeNode>> members = addMembers(listChildren(branch, 0, 1).getFirst(), 6_000);
+
+    spreadRootShard();
+
+    int shard = client.getHashShard(branch);
+    assertThat(members).extracting(cluster::findHomeShard).containsOnly(shard);
+    ResidentTree tree = new ResidentTree(cluster.awaitLeader(shard).getShardHost().getStore(shard));
+    assertThat(members)
+        .extracting(member -> tree.findDisplacement(StoredNames.getContextKey(member)).root())
+        .containsOnly(StoredNames.getContextKey(branch));
+  }
+
+  @Test
+  void clientSendsFewRequestsToTheShardThatTheirTargetsHaveLeft() {
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
+    List<Ref<TreeNode>> members =
+        addMembers(listChildren(findMovableBranch(), 0, 1).getFirst(), 600);
+    members.forEach(member -> client.call(member, TreeNode::getCount));
+    spreadRootShard();
+    long messageCount = countMessagesOfRootShard();
+
+    members.forEach(member -> client.call(member, TreeNode::getCount));
+
+    // A remote read takes four messages, and a sixth of the members hash to this shard.
+    assertThat(countMessagesOfRootShard() - messageCount).isLessThan(members.size() * 3L / 2);
+  }
+
+  @Test
   void shardThatIsSaturatedByReadsSpreadsTheirTargets() {
     createTree(FEW_VISITORS, /* commitsInOnePhase= */ false);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(2));
@@ -153,6 +208,30 @@ class SpreadingTest {
     branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
   }
 
+  private Ref<TreeNode> findMovableBranch() {
+    return branches.stream()
+        .filter(branch -> client.getHashShard(branch) != 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Ref<TreeNode>> addMembers(Ref<TreeNode> owner, int memberCount) {
+    client.call(owner, TreeNode::addChildren, memberCount);
+    return listChildren(owner, 0, memberCount);
+  }
+
+  private void spreadRootShard() {
+    cluster
+        .awaitLeader(0)
+        .getShardHost()
+        .getLeader(0)
+        .getEventCoordinator()
+        .getRelocation()
+        .forceSpreading(2 * BRANCH_COUNT);
+    runEvents(20);
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
   private long countMessagesOfRootShard() {
     return cluster.awaitLeader(0).getShardHost().getMessageCount(0);
   }
@@ -174,10 +253,15 @@ class SpreadingTest {
 
   private <R> List<Outcome<R>> sendEvents(
       int durationMs, IntFunction<CompletableFuture<Outcome<R>>> event) {
+    return sendEvents(EVENTS_PER_MS, durationMs, event);
+  }
+
+  private <R> List<Outcome<R>> sendEvents(
+      int eventsPerMs, int durationMs, IntFunction<CompletableFuture<Outcome<R>>> event) {
     List<CompletableFuture<Outcome<R>>> outcomes = new ArrayList<>();
-    for (int index = 0; index < durationMs * EVENTS_PER_MS; index++) {
+    for (int index = 0; index < durationMs * eventsPerMs; index++) {
       outcomes.add(event.apply(index));
-      cluster.runFor(Duration.ofMillis(1).dividedBy(EVENTS_PER_MS));
+      cluster.runFor(Duration.ofMillis(1).dividedBy(eventsPerMs));
     }
     return outcomes.stream().map(cluster::await).toList();
   }

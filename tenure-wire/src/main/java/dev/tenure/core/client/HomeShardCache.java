@@ -3,7 +3,9 @@ package dev.tenure.core.client;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.ShardLayout;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,12 @@ final class HomeShardCache {
 
   private static final int SHIFT_STEP_COUNT = 1_024;
 
+  private static final long DEPARTURE_PERIOD_NS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_DEPARTURES_PER_PERIOD = 32;
+
   private final Scheduler scheduler;
+  private final Map<Integer, Integer> departureCounts = new HashMap<>();
+  private long departurePeriodStartNs;
   private ShardLayout layout;
 
   /** The layout before shards last opened, until {@link #SHIFT_PERIOD_NS} after that. */
@@ -36,6 +43,7 @@ final class HomeShardCache {
   HomeShardCache(Scheduler scheduler, ShardLayout layout) {
     this.scheduler = scheduler;
     this.layout = layout;
+    this.departurePeriodStartNs = scheduler.getNowNs();
   }
 
   void setLayout(ShardLayout newLayout) {
@@ -67,9 +75,28 @@ final class HomeShardCache {
     if (homeShard >= layout.shardCount()) {
       return; // This client has yet to receive the map that adds the shard.
     }
-    homeShards.put(context, homeShard);
+    Integer previousShard = homeShards.put(context, homeShard);
+    if (previousShard != null && previousShard != homeShard) {
+      recordDeparture(previousShard);
+    }
     if (homeShards.size() > MAX_ENTRY_COUNT) {
       homeShards.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Forgets the residents of a shard that many contexts are leaving. It is probably overloaded, and
+   * would run one request for each of the others remotely. Their default shards share that work.
+   */
+  private void recordDeparture(int shard) {
+    long nowNs = scheduler.getNowNs();
+    if (nowNs - departurePeriodStartNs > DEPARTURE_PERIOD_NS) {
+      departurePeriodStartNs = nowNs;
+      departureCounts.clear();
+    }
+    if (departureCounts.merge(shard, 1, Integer::sum) == MAX_DEPARTURES_PER_PERIOD) {
+      departureCounts.remove(shard);
+      homeShards.values().removeIf(homeShard -> homeShard == shard);
     }
   }
 }
