@@ -3,6 +3,7 @@ package dev.tenure.testkit;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.execution.Relocation;
+import dev.tenure.core.execution.SubtreeMember;
 import dev.tenure.core.execution.SystemEvents;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MapEditRequest;
@@ -160,7 +161,10 @@ final class RandomOperator {
     }
     long precedence = random.nextBoolean() ? Displacement.Cause.NOT_GATHERED : random.nextInt(3);
     Displacement.Cause cause = new Displacement.Cause(precedence, 1 << random.nextInt(10));
-    return SystemEvents.encodeRelocation(new Relocation(destination, cause), List.of(context));
+    return SystemEvents.encodeRelocation(
+        new Relocation(destination, cause),
+        List.of(SubtreeMember.ofRoot(context)),
+        /* isSpreading= */ !cause.isGathering());
   }
 
   void moveContext() {

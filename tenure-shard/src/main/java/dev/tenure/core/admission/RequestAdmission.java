@@ -215,6 +215,11 @@ public final class RequestAdmission {
         || versionQueries.hasQueuedEvents();
   }
 
+  /** See {@link AdmissionQueue#recordSpreading}. */
+  public void recordSpreading() {
+    queue.recordSpreading();
+  }
+
   public void reviewQueue() {
     queue.reviewWindow();
     versionQueries.reviewWindow();

@@ -189,10 +189,7 @@ public final class EventCoordinator {
   }
 
   /** Corrects the cached routes, so that no plan has to fail at the contexts' former shard. */
-  public void handleMoved(int fromShard, Moved notice) {
-    if (notice.contended().isEmpty()) {
-      leader.getLinks().getSendWindow(fromShard).throttleBacklog();
-    }
+  public void handleMoved(Moved notice) {
     notice.newHomes().forEach(nodeState::recordMove);
     // Each node would otherwise hold these across round trips until it has queued too.
     notice.contended().forEach(context -> handleContended(new Contended(context, UnitKeys.HEADER)));

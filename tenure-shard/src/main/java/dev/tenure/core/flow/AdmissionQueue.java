@@ -133,6 +133,11 @@ public final class AdmissionQueue {
     }
   }
 
+  /** Treats the queue as a burst for a while, because a hot shard is moving its load away. */
+  public void recordSpreading() {
+    queue.recordSpreading(getNowNs());
+  }
+
   public boolean hasQueuedEvents() {
     return !queue.isEmpty();
   }

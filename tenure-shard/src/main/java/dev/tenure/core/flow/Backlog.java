@@ -48,6 +48,7 @@ final class Backlog<T> {
   private boolean isShrinking;
   private boolean wasInterrupted;
   private long overloadedUntilNs = Long.MIN_VALUE;
+  private long spreadingUntilNs = Long.MIN_VALUE;
 
   /** The compilation time at the first sample of the queue, or -1 before that sample. */
   private long firstCompilationNs = -1;
@@ -151,6 +152,11 @@ final class Backlog<T> {
     lastTickNs = nowNs;
   }
 
+  /** Reports a hot shard's spreading, which like a failover slows the service, and then ends. */
+  void recordSpreading(long nowNs) {
+    spreadingUntilNs = nowNs + LIMITS.overloadDelayNs();
+  }
+
   private boolean shouldRefuse(long nowNs) {
     if (isOverloaded(nowNs)) {
       return getWaitNs(nowNs) > LIMITS.targetDelayNs();
@@ -166,7 +172,8 @@ final class Backlog<T> {
     }
     boolean isGrowing = serviceNs > LIMITS.overloadDelayNs() && !isShrinking && !wasInterrupted;
     return getWaitNs(nowNs) > LIMITS.maxOverloadWaitNs()
-        && (isGrowing || nowNs - lastEmptyNs > LIMITS.burstDelayNs());
+        && ((isGrowing && nowNs >= spreadingUntilNs)
+            || nowNs - lastEmptyNs > LIMITS.burstDelayNs());
   }
 
   private void sampleProgress(long nowNs) {

@@ -81,7 +81,8 @@ public final class SendWindow {
    * Shrinks the window for a while if events wait for it, because the shard is moving contexts
    * away. Each step of a move waits there behind all unanswered messages.
    */
-  public void throttleBacklog() {
+  public void recordSpreading() {
+    backlog.recordSpreading(scheduler.getNowNs());
     if (!backlog.isEmpty()) {
       throttledUntilNs = scheduler.getNowNs() + THROTTLE_DURATION_NS;
     }

@@ -222,7 +222,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Awaited awaited -> coordinator.handleAwaited(fromShard, awaited.attempt());
       case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
       case Contended contended -> events.handleContended(contended);
-      case Moved moved -> events.handleMoved(fromShard, moved);
+      case Moved moved -> handleMoved(fromShard, moved);
       case Gather gather -> events.getRelocation().handleGather(fromShard, gather);
       case ShareReport report -> events.getShares().handleReport(report);
       case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());
@@ -234,6 +234,15 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       }
       case NotLeader _ ->
           throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
+    }
+  }
+
+  private void handleMoved(int fromShard, Moved notice) {
+    events.handleMoved(notice);
+    // Only a gathering names contended contexts.
+    if (notice.contended().isEmpty()) {
+      leader.getLinks().getSendWindow(fromShard).recordSpreading();
+      admission.recordSpreading();
     }
   }
 

@@ -97,6 +97,15 @@ class BacklogTest {
   }
 
   @Test
+  void backlogGrowsUntilOneSecondAfterASpreading() {
+    runQueue(600, 10, 3);
+    backlog.recordSpreading(TimeUnit.MILLISECONDS.toNanos(nowMs));
+    runQueue(1_500, 10, 3);
+
+    assertThat(firstRefusalMs).isBetween(1_600L, 1_610L);
+  }
+
+  @Test
   void backlogOfAThrottledConsumerIsNotRefusedBeforeItsHandover() {
     for (int period = 0; period < 15; period++) {
       runQueue(10, 5, 10);
