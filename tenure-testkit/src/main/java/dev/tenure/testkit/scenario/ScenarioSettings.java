@@ -42,6 +42,9 @@ record ScenarioSettings(
   /** Added shards open seconds later, and should still meet bursts. */
   private static final int MAX_GROWTH_BURST = 4;
 
+  /** The default is the heap of this JVM, with which a seed would not replay under another. */
+  private static final long NODE_HEAP_BYTES = 4L << 30;
+
   static ScenarioSettings drawSettings(RandomGenerator random) {
     int nodeCount = random.nextInt(3, 7);
     return new ScenarioSettings(
@@ -77,7 +80,7 @@ record ScenarioSettings(
         ProtocolOptions.DEFAULT.outcomeEpochNs(),
         /* standingReadThreshold= */ 1 << random.nextInt(1, 6),
         /* cacheCapacityBytes= */ random.nextInt(4) == 0 ? 4 << 10 : 16 << 20,
-        ProtocolOptions.DEFAULT.heapBytes(),
+        NODE_HEAP_BYTES,
         /* returnPeriodNs= */ Duration.ofMillis(20L << random.nextInt(8)).toNanos(),
         StoreLayout.SMALL,
         /* onePhaseBusyPercent= */ random.nextBoolean()
