@@ -29,10 +29,13 @@ record JvmSizing(String profile, long maxHeapMib, int coreCount, int minIteratio
   /** Fewer nodes have few peers, so that waiting would share few writes. */
   private static final int MIN_BATCHING_NODE_COUNT = 16;
 
-  private static final int ITERATION_US_PER_NODE_OF_A_CORE = 800;
+  /**
+   * A longer iteration saves CPU time and costs latency, so it grows as the idle cores run out; see
+   * journal/idle-cores-at-saturation.md.
+   */
+  private static final int ITERATION_US_PER_EXCESS_NODE_OF_A_CORE = 720;
 
-  /** Above this, a loop's own measure of its wait for a core decides. */
-  private static final int MAX_ITERATION_US = 1_500;
+  private static final int MIN_ITERATION_US = 420;
 
   /**
    * A wake-up of one of hundreds of nodes finds cold CPU caches; see journal/hundreds-of-nodes.md.
@@ -69,7 +72,7 @@ record JvmSizing(String profile, long maxHeapMib, int coreCount, int minIteratio
   private static int computeMinIterationUs(double nodesPerCore) {
     return (int)
         (nodesPerCore <= MAX_LATENCY_NODES_PER_CORE
-            ? Math.min(MAX_ITERATION_US, ITERATION_US_PER_NODE_OF_A_CORE * nodesPerCore)
+            ? MIN_ITERATION_US + ITERATION_US_PER_EXCESS_NODE_OF_A_CORE * (nodesPerCore - 1)
             : Math.min(
                 MAX_DENSE_ITERATION_US, DENSE_ITERATION_US_PER_NODE_OF_A_CORE * nodesPerCore));
   }
