@@ -29,7 +29,8 @@ final class WritePacer {
   /** What each loop after the first adds to {@link #NEAR_SHARE}, unless cores are scarce. */
   private static final double EXTRA_SHARE_PER_LOOP = 0.05;
 
-  private static final double MAX_EXTRA_SHARE = 0.2;
+  /** Leaves the I/O loop half of its core for input. */
+  private static final double MAX_EXTRA_SHARE = 0.4;
 
   /** The pacing state of one connection. */
   final class Slot {

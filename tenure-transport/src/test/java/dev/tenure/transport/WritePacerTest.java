@@ -77,6 +77,14 @@ class WritePacerTest implements WritePacer.Host {
   }
 
   @Test
+  void writesToNearPeersMayTakeHalfOfTheIoLoopOfManyLoops() {
+    writeCostNs = 40_000;
+    assertThat(measurePollIntervalNs(/* loopCount= */ 8)).isZero();
+    writeCostNs = 55_000;
+    assertThat(measurePollIntervalNs(/* loopCount= */ 16)).isEqualTo(312_500);
+  }
+
+  @Test
   void intervalIsBoundedAndShorterForReplicasAndForNearPeers() {
     CountingConnection replica = new CountingConnection(ROUND_TRIP_NS);
     CountingConnection near = new CountingConnection(/* roundTripNs= */ 250_000);
