@@ -53,7 +53,7 @@ public final class SerialModelChecker<S, C> {
   private void searchOrder(Prefix<S> empty) {
     Set<Prefix<S>> visited = new HashSet<>();
     ArrayDeque<Frame<S>> stack = new ArrayDeque<>();
-    stack.push(new Frame<>(empty, findCandidates(empty).iterator()));
+    stack.push(createFrame(empty));
     Prefix<S> longest = empty;
     while (longest.ordered().cardinality() < operations.size()) {
       Frame<S> frame = stack.peek();
@@ -68,10 +68,25 @@ public final class SerialModelChecker<S, C> {
       }
       Prefix<S> next = extendPrefix(frame.prefix(), frame.candidates().next());
       if (next != null && visited.add(next)) {
-        stack.push(new Frame<>(next, findCandidates(next).iterator()));
+        stack.push(createFrame(next));
         longest = next.ordered().cardinality() > longest.ordered().cardinality() ? next : longest;
       }
     }
+  }
+
+  /**
+   * A rejected operation has no effect wherever it is ordered. So if one fits after {@code prefix},
+   * any valid order stays valid with that one first, and no alternative needs to be tried.
+   */
+  private Frame<S> createFrame(Prefix<S> prefix) {
+    List<Integer> candidates = findCandidates(prefix);
+    for (int index : candidates) {
+      if (operations.get(index).status() == Operation.Status.REJECTED
+          && extendPrefix(prefix, index) != null) {
+        return new Frame<>(prefix, List.of(index).iterator());
+      }
+    }
+    return new Frame<>(prefix, candidates.iterator());
   }
 
   /** Returns the unordered operations that no other unordered operation precedes in real time. */
