@@ -52,6 +52,8 @@ The cost is one more sweep before the first election.
 | A confirmed founder reboots in term 0, and passes for wiped | Its stored epoch shows that it was verified | `confirmedFounderThatRebootsBeforeTheFirstElectionCanBeDeclaredIntact` |
 | A recovered map has a proposal that a lost map decided | It is neither confirmed, replaced nor edited | `recoveredMapNeitherConfirmsNorReplacesAProposal` |
 
+An independent review [lost a write](bugs/forced-proposal-supersedes-its-successor.md) in 56b3f2dc, through a forced recovery of a proposal.
+That commit also hid an unverified founder's problem until the confirmation, so in `graph` 5300132 the operator overlooked a rebooted one. Only a verified founder is now silent.
 The first version demanded three founders. `lists` 5123244 drained one of four nodes and lost another, and waited for ever. Two now suffice after 15 s.
 
 ## What failed

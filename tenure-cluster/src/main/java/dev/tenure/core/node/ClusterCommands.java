@@ -89,15 +89,32 @@ public final class ClusterCommands {
 
   private void recoverShard(ByteReader arguments, Consumer<AdminResult> callback) {
     GroupStatus replica = getLeaderlessReplica(arguments.readInt());
+    if (arguments.hasRemaining()) {
+      services.getPlacement().offerMap(ClusterMap.readFrom(arguments));
+    }
+    requireConfirmedShard(replica);
     LOG.warn(
         "Recovering shard {} from this node's replica alone, whose log ends at index {}",
         replica.group(),
         replica.lastIndex());
-    if (arguments.hasRemaining()) {
-      services.getPlacement().offerMap(ClusterMap.readFrom(arguments));
-    }
     services.getReplication().forceSoleMembership(replica.group());
     callback.accept(AdminResult.ofSuccess(""));
+  }
+
+  /**
+   * The controller may replace a proposal before it learns of its recovery, whose generation would
+   * later supersede a shard with data. A recovered metadata group replaces no proposal.
+   */
+  private void requireConfirmedShard(GroupStatus replica) {
+    int shard = replica.group();
+    ClusterMap map = services.getMap();
+    if (replica.lastIndex() == 0
+        && map.getMetadataGeneration() == 0
+        && (!map.hasShard(shard) || map.getAssignment(shard).isProposed())) {
+      throw new IllegalArgumentException(
+          "shard %d is being added and needs no recovery: it is founded again on the nodes that answer, once the metadata group has a leader"
+              .formatted(shard));
+    }
   }
 
   private void resetReplica(ByteReader arguments, Consumer<AdminResult> callback) {

@@ -28,7 +28,8 @@ final class ReplicaMonitor {
   }
 
   void onTick() {
-    boolean lacksLeader = group.getLeaderAddress() == null && !group.isAwaitingConfirmation();
+    boolean isReadyFounder = group.store.isVerified() && group.isAwaitingConfirmation();
+    boolean lacksLeader = group.getLeaderAddress() == null && !isReadyFounder;
     leaderlessTicks = lacksLeader ? leaderlessTicks + 1 : 0;
     if (group.getLeaderRole() != null || group.log.getDurableIndex() >= targetIndex) {
       targetIndex = leaderCommitIndex;

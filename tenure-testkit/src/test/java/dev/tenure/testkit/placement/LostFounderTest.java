@@ -161,6 +161,30 @@ class LostFounderTest {
     assertThat(getAssignment().isProposed()).isTrue();
   }
 
+  @Test
+  void forcedRecoveryOfAProposalSupersedesNoData() {
+    third.losePower();
+    addShard();
+    cluster.runUntil(() -> getStatus(first) != null, "the founder has a replica");
+    first.isolate();
+    assertThat(Clusters.recoverShard(cluster, first, ADDED_SHARD).getText())
+        .contains("needs no recovery");
+    assertShardOpensAndServes();
+    cluster.healPartitions();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.getClient().call(findRootOnAddedShard(), TreeNode::getCount)).isEqualTo(1);
+  }
+
+  @Test
+  void unverifiedFounderNamesTheNodeThatItAwaits() {
+    third.losePower();
+    addShard();
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(getStatus(first).problem()).contains("unverified until [" + third.getAddress());
+  }
+
   private void addShard() {
     Clusters.editMap(cluster, new MapEditRequest.AddShards(ADDED_SHARD + 1));
     cluster.runUntil(() -> getMap().hasShard(ADDED_SHARD), "the map has the shard");
