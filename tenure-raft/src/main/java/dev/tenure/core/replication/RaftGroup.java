@@ -182,6 +182,7 @@ final class RaftGroup {
         mergeEpochs(reply.epochs());
         recovery.handleReply(sender, term, reply);
       }
+      case RaftMessage _ when term > store.getTerm() && mustKeepStoredState(message) -> {}
       case VoteRequest request when request.isPreVote() ->
           election.handlePreVoteRequest(sender, term, request);
       default -> {
@@ -356,6 +357,20 @@ final class RaftGroup {
     clearLog();
     applier.clearState();
     host.sharedLog().appendRecord(new LogRecord.Removal(id));
+  }
+
+  /**
+   * Returns whether to ignore {@code message}, which has a higher term. Storing that term would
+   * supersede any state record that is only temporarily unreadable, and with it the log. A replica
+   * without a floor supports no candidate anyway, so only a leader, which repairs it, is worth
+   * that.
+   */
+  private boolean mustKeepStoredState(RaftMessage message) {
+    return repair.isDamaged()
+        && !recovery.isTermKnown()
+        && !(message instanceof Append
+            || message instanceof SnapshotChunk
+            || message instanceof SnapshotProbe);
   }
 
   /** Returns whether to handle {@code envelope}. Recovery relies on no sender's freshness. */

@@ -205,6 +205,25 @@ final class DamageTest {
     awaitRepair();
   }
 
+  /** The stale replica campaigns, and its term must not replace the others' unreadable records. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 400})
+  void transientReadErrorBesideAStaleReplicaLosesNothing(int valueCount) {
+    startGroups(3, valueCount);
+    members.getLast().process.crash();
+    commitValues(5);
+    for (RaftNode node : members.subList(0, 2)) {
+      node.process.crash();
+      node.disk.setUnreadableFiles(file -> file.startsWith("log-"));
+    }
+    restartMembers();
+    assertNoLeader();
+    members.forEach(node -> node.disk.setUnreadableFiles(_ -> false));
+    restartMembers();
+
+    awaitRepair();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void snapshotThatBecomesReadableIsLoadedWithoutARestart(int memberCount) {
