@@ -12,6 +12,7 @@ import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.unit.ShardLayout;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -191,6 +192,11 @@ public final class ShardLinks {
    */
   boolean acceptsOnePhase(int shard) {
     return getLink(shard).prefersOnePhase && getLeaderTerm(shard) != 0 && isAnswering(shard);
+  }
+
+  /** Returns how many shards have last reported a busy loop, by asking for one-phase commits. */
+  public long countBusyShards() {
+    return Arrays.stream(links).filter(link -> link != null && link.prefersOnePhase).count();
   }
 
   public void forgetLeaderTerm(int shard) {

@@ -2,6 +2,7 @@ package dev.tenure.core.relocation;
 
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.share.CounterSplitter;
 import dev.tenure.core.unit.ContextClaims;
@@ -22,6 +23,12 @@ final class Spreading {
   private static final int VISITS_PER_CHECK = 256;
 
   private static final int SAMPLE_SIZE = 2_048;
+
+  /** With so many visits, this loop is saturated while a typical one is mostly idle. */
+  private static final int DOMINANT_VISITS_PER_EVENT = 32;
+
+  /** The cluster is busy if more than one in this many shards are. */
+  private static final int SHARDS_PER_BUSY_SHARD = 5;
 
   /**
    * The least load of an interval, in which a typical shard coordinates some number of events.
@@ -48,8 +55,8 @@ final class Spreading {
    */
   private static final List<Load> TRIGGERS =
       List.of(
-          new Load(100_000_000, 0.6, 0, 15_000, 32),
-          new Load(300_000_000, 0.9, 0, 8_000, 32),
+          new Load(100_000_000, 0.6, 0, 15_000, DOMINANT_VISITS_PER_EVENT),
+          new Load(300_000_000, 0.9, 0, 8_000, DOMINANT_VISITS_PER_EVENT),
           new Load(1_000_000_000, 0.6, 0.5, 15_000, 22),
           new Load(4_000_000_000L, 0.6, 0.5, 6_000, 4),
           new Load(4_000_000_000L, 0.95, 0, 8_000, 4));
@@ -177,7 +184,7 @@ final class Spreading {
     } else if (busySpan == null || sample == null) {
       busySpan = period;
       sample = new VisitSample(leader, SAMPLE_SIZE);
-    } else if (sample.isComplete() && TRIGGERS.stream().anyMatch(busySpan::hasLoad)) {
+    } else if (sample.isComplete() && isWorthRelieving(busySpan)) {
       relieveShard(sample);
       discardSample();
     } else if (busySpan.getDurationNs() >= TRIGGERS.getLast().durationNs()) {
@@ -185,6 +192,15 @@ final class Spreading {
       discardSample();
     }
     period = new Interval();
+  }
+
+  /** Spread events cost about a sixth more CPU, which lowers the rate of a cluster that is busy. */
+  private boolean isWorthRelieving(Interval span) {
+    ShardLinks links = leader.getLinks();
+    boolean isClusterBusy = links.countBusyShards() * SHARDS_PER_BUSY_SHARD > links.getShardCount();
+    return TRIGGERS.stream()
+        .filter(load -> !isClusterBusy || load.visitsPerEvent() >= DOMINANT_VISITS_PER_EVENT)
+        .anyMatch(span::hasLoad);
   }
 
   /** Events that wait behind a move would keep the counter, and so delay its split. */

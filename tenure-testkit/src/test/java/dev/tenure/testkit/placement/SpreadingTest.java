@@ -200,6 +200,29 @@ class SpreadingTest {
   }
 
   @Test
+  void saturatedShardOfABusyClusterSpreadsNothing() {
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
+    cluster
+        .getNodes()
+        .forEach(node -> node.setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(3)));
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(2));
+
+    // Shard 0 learns that the others are busy from the events that it coordinates itself.
+    sendEvents(
+        5_000,
+        index ->
+            index % 101 != 0
+                ? submitIncrement(index)
+                : client.submit(
+                    root,
+                    TreeNode::incrementWith,
+                    asContext(branches.getFirst()),
+                    asContext(visitors.get(index % FEW_VISITORS))));
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
+  }
+
+  @Test
   void shardWithSpareTimeSpreadsNothing() {
     createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.dividedBy(2));
