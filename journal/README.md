@@ -170,6 +170,8 @@ An entry that is marked as superseded names its successor.
 - [A busy participant commits in one phase](one-phase-commit.md)
 - [One connection for each pair of processes, and a budget of writes](packets.md)
 - [Running a handed-down event once](provisional-plans.md)
+- [Convoys on a gathered shard](convoys-on-a-gathered-shard.md)
+- [A burst queues while the compilers are busy](bursts-during-compilation.md)
 - [Validating reachable methods, not whole libraries](reachable-methods.md)
 - [A hotel application, built from the docs alone](independent-application.md)
 - [What an event still costs, and why it did not halve](what-an-event-still-costs.md)

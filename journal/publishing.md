@@ -45,7 +45,7 @@ Chosen (`PublicationOrder`): one coordinator already decides its events in a tot
 - A notice has a stored number, and a message names its unacknowledged predecessor. A stored pointer would have needed renaming in a restore.
 - Two staged plans with one key could both be recovered, after one was acknowledged, in either order. So the second is not staged.
 
-What remains: shards that publish one key take turns. The manual says so.
+Shards that publish one key still took turns.
 
 **Tried and dropped: handing down to the key's shard.** A wait on a key marked it like a contended unit, and it became the anchor if nothing else was marked.
 
@@ -56,6 +56,16 @@ What remains: shards that publish one key take turns. The manual says so.
 
 The second passed 500 seeds, but trades one collapse for a more likely one. The probable cause: the key is marked first, so its events are handed to its shard, and their senders never learn that the context is contended too.
 The next step is for that shard to tell the senders when such an event waits for another context. The first row is a smaller step, with no refusal in either load.
+
+**Built later (c8b32211): the key as an anchor of last resort.** Every wait marks it, but any marked unit comes first. An event that was handed to the key's shard, and waits for a contended unit, returns to its sender with that mark.
+
+| load | before | after |
+| --- | --- | --- |
+| one key from 500 contexts | 3,538 refused | 0 refused, p50 7 ms, p99 50 ms |
+| the contended context | 0 refused, p99 16 ms | 0 refused, p99 12 ms |
+| two contended contexts on two shards, with one key | 7,035 refused | 2,113 refused |
+
+The last row needs both contexts on one shard. A wait for a key does not gather them.
 
 ## Delivery
 - **Leases on batches, not assigned partitions.** Any subscriber polls any partition, waiters are served in order of arrival, and the position alone decides what is sent. There is no membership and no rebalancing. The lease is stored, in the entry that the batch waits for anyway, so a failover does not give a batch to two subscribers.
