@@ -176,6 +176,7 @@ An entry that is marked as superseded names its successor.
 - [A hotel application, built from the docs alone](independent-application.md)
 - [What an event still costs, and why it did not halve](what-an-event-still-costs.md)
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
+- [Why cores are idle at saturation](idle-cores-at-saturation.md)
 - [Where the time goes on separate machines](where-the-time-goes.md)
 - [Ten times the data](ten-times-the-data.md)
 

@@ -52,7 +52,7 @@ The first rule had one share of 10%, for an interval of up to 5 ms on each conne
 
 **Wrong guess:** that one share suits both networks. So there are two (0e179de5).
 - The interval on a connection costs milliseconds. Only writes to distant peers count for it, and it starts at 20%, which is 4,000 to 6,500 writes a second on those machines. 25% was tried, and barely acted at 140,000/s on faster machines; 20% itself lies between the measured values. It never exceeds two round trips, which TCP's handshake measures, so it has no effect on loopback.
-- The poll interval costs 0.3 ms at most, and is all the batching that near peers get. It starts at 10%, and at up to 30% for many loops while they do not wait for cores (44effbc8).
+- The poll interval costs 0.3 ms at most, and is all the batching that near peers get. It starts at 10%, and at up to 30% for many loops while they do not wait for cores (44effbc8). That is [now 50%](idle-cores-at-saturation.md#what-was-changed).
 
 A loop that only hands its output to the I/O thread ticks at 0.5 ms at most. 0.2 ms and 1 ms gave the same p50 within 0.3 ms at 40,000/s, and 1.5 ms added 1 ms at 60,000/s and saved nothing.
 

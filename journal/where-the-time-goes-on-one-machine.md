@@ -107,7 +107,7 @@ User CPU did not fall: 137 µs, where 200,000/s allows 120 with the kernel's. An
 | The disk | A tmpfs | 142,000 against 136,000/s, at a steal of 2, with 9 idle cores in both |
 | Pauses of the whole cluster | Count runnable threads every millisecond, for 4 s | Never under 16 for five samples |
 
-Next, time a request's queues stage by stage at saturation, where it takes 30 ms.
+[Timing each stage](idle-cores-at-saturation.md) later showed that the busiest loop is the limit.
 
 ### What went wrong in measuring
 
