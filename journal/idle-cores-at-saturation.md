@@ -76,7 +76,7 @@ With 5,500 requests in flight. None of these became a default.
 | 3x10, forced, at a steal of 1.2: only the quota is split; 35% of the visits are spread; all are | 141,000/s | 118,000; 123,000; 123,000 to 129,000 |
 | 3x8, 96 shards, followers on loops of other indexes, no spreading, the larger young generation | 139,000/s, in the first row | 158,000/s, with 17,119 refused, mostly by the client |
 | 3x10, 120 shards, such followers; it spread by itself | | 158,000/s, none refused |
-| Iterations of at least 1.5 ms on loops under 75% busy, in ten comparisons | | -1 to +9%, for 2 to 8% less CPU |
+| Iterations of at least 1.5 ms on loops under 75% busy, in nine comparisons | | -1 to +9%, for 2 to 8% less CPU |
 
 - **Wrong guess:** that spreading a third of the department would cost a third as much. The split of the quota alone cost 14 µs a request and most of the loss. The first two rows disagree, and that is not explained.
 - More shards leave the hot one fewer students of its own. With the usual layout its two followers' loops must take all the shards that it sheds; one of them ran 87% with the default count. A new default would also add shards to existing clusters.
