@@ -279,7 +279,7 @@ final class EntryStore {
     List<Unit> entries = units.scanPage(from, to, isDescending, limit);
     host.countSteps(entries.size());
     if (field.mayHoldContexts()) {
-      entries.forEach(entry -> Members.findMembers(entry, units::prefetchContext));
+      units.prefetchMembers(entries);
     }
     return entries;
   }

@@ -10,8 +10,6 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.Members;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,8 +38,7 @@ final class Prefetcher {
   private final ApplicationCatalog catalog;
   private final Transaction transaction;
   private final StateView view;
-  private final Set<ContextKey> requested = new HashSet<>();
-  private final List<ContextKey> contexts = new ArrayList<>();
+  private final ContextIndex<ContextKey> contexts = new ContextIndex<>();
 
   Prefetcher(ApplicationCatalog catalog, Transaction transaction) {
     this.catalog = catalog;
@@ -59,11 +56,13 @@ final class Prefetcher {
     }
     if (view.isBulkRead()) {
       requestBulkContents();
-    } else if (contexts.size() > BULK_CONTEXT_COUNT) {
+    } else if (contexts.getCount() > BULK_CONTEXT_COUNT) {
       Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections(false);
-      int maxContextCount = contexts.size() * MAX_FAN_OUT;
-      for (int index = 0; index < contexts.size() && contexts.size() < maxContextCount; index++) {
-        ContextKey context = contexts.get(index);
+      int maxContextCount = contexts.getCount() * MAX_FAN_OUT;
+      for (int index = 0;
+          index < contexts.getCount() && contexts.getCount() < maxContextCount;
+          index++) {
+        ContextKey context = contexts.getValue(index);
         requestContents(context, prefixesByClass.getOrDefault(context.getClassId(), Set.of()));
       }
     } else {
@@ -74,7 +73,8 @@ final class Prefetcher {
   /** Asks for an absent entry, in whose place a shard sends the whole collection if it is small. */
   private void requestSmallCollections() {
     Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections(false);
-    for (ContextKey context : contexts) {
+    for (int index = 0; index < contexts.getCount(); index++) {
+      ContextKey context = contexts.getValue(index);
       for (byte[] prefix : prefixesByClass.getOrDefault(context.getClassId(), Set.of())) {
         try {
           if (!transaction.isOpen(context)) {
@@ -95,9 +95,9 @@ final class Prefetcher {
   private void requestBulkContents() {
     Map<Integer, Set<byte[]>> prefixesByClass = transaction.findReadCollections(false);
     Map<Integer, Set<byte[]>> scannedByClass = transaction.findReadCollections(true);
-    int maxContextCount = contexts.size() * MAX_FAN_OUT;
-    for (int index = 0; index < contexts.size(); index++) {
-      ContextKey context = contexts.get(index);
+    int maxContextCount = contexts.getCount() * MAX_FAN_OUT;
+    for (int index = 0; index < contexts.getCount(); index++) {
+      ContextKey context = contexts.getValue(index);
       for (byte[] prefix : prefixesByClass.getOrDefault(context.getClassId(), Set.of())) {
         Set<byte[]> scanned = scannedByClass.get(context.getClassId());
         int maxCount =
@@ -105,13 +105,13 @@ final class Prefetcher {
         forEachCachedUnit(
             context,
             prefix,
-            Math.max(LOOKAHEAD_UNITS, maxCount - contexts.size()),
+            Math.max(LOOKAHEAD_UNITS, maxCount - contexts.getCount()),
             unit -> Members.findMembers(unit, this::requestContext));
       }
       if (mayHaveMembers(context)) {
         requestMembers(context, UnitKeys.FIELDS);
       }
-      if (contexts.size() > Math.max(MAX_BULK_CONTEXTS, maxContextCount)) {
+      if (contexts.getCount() > Math.max(MAX_BULK_CONTEXTS, maxContextCount)) {
         return;
       }
     }
@@ -134,8 +134,8 @@ final class Prefetcher {
   }
 
   private void requestContext(ContextKey context) {
-    if (!context.isSystem() && requested.add(context)) {
-      contexts.add(context);
+    if (!context.isSystem() && contexts.findValue(context) == null) {
+      contexts.addValue(context, context);
       view.prefetchContext(context);
     }
   }

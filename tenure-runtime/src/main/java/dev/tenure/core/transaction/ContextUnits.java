@@ -403,6 +403,11 @@ public final class ContextUnits extends ContextRow {
     getTransaction().prefetchContext(context);
   }
 
+  /** Like {@link #prefetchContext}, for each member in {@code entries}, which must not change. */
+  public void prefetchMembers(List<Unit> entries) {
+    getTransaction().openPrefetchHints().addMembers(entries);
+  }
+
   void bindKey(ContextKey newKey, int homeShard) {
     key = newKey;
     shard = homeShard;

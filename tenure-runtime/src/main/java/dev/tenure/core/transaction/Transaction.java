@@ -67,7 +67,7 @@ public final class Transaction implements AutoCloseable {
   private @Nullable Map<Location, ContextUnits> otherUnits;
   private @Nullable ContextUnits firstOpened;
   private @Nullable ContextUnits lastOpened;
-  private @Nullable List<ContextKey> prefetchHints;
+  private @Nullable PrefetchHints prefetchHints;
   private @Nullable List<CounterShares> splitCounters;
   private boolean readsAllShares;
   private int deferredMissCount;
@@ -182,21 +182,20 @@ public final class Transaction implements AutoCloseable {
     registerNewContext(created, abandoned.getKey(), abandoned.getShard());
   }
 
-  /**
-   * Notes that the run is likely to use {@code context}, so that a miss fetches it in the same
-   * batch.
-   */
+  /** See {@link PrefetchHints}. */
   public void prefetchContext(ContextKey context) {
+    openPrefetchHints().addContext(context);
+  }
+
+  PrefetchHints openPrefetchHints() {
     if (prefetchHints == null) {
-      prefetchHints = new ArrayList<>();
+      prefetchHints = new PrefetchHints();
     }
-    if (prefetchHints.size() < getMaxUnitCount()) {
-      prefetchHints.add(context);
-    }
+    return prefetchHints;
   }
 
   public List<ContextKey> getPrefetchHints() {
-    return prefetchHints == null ? List.of() : prefetchHints;
+    return prefetchHints == null ? List.of() : prefetchHints.listContexts();
   }
 
   /**

@@ -173,9 +173,15 @@ final class EventAttempts {
 
   /**
    * Gives later attempts of a long follow-up, whose deadline has passed during a run, another.
-   * Another try would have a new time and seed, and so new cache misses, and no more CPU.
+   * Another try would have a new time and seed, and so new cache misses, and no more CPU. A huge
+   * read on snapshots gets one extension.
    */
   boolean tryRenewDeadline() {
+    long extendedDeadlineNs = event.getPlanner().computeDeadlineNs();
+    if (extendedDeadlineNs - deadlineNs > 0) {
+      deadlineNs = extendedDeadlineNs;
+      return true;
+    }
     // An exclusive try needs its access for a whole run after the current one.
     long nextDeadlineNs =
         leader.getNowNs() + (spec.isExclusive() ? 3 : 1) * EventSpec.MAX_TIMEOUT_NS;

@@ -240,6 +240,11 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     return Math.max(attempt.getShardCount(), reader == null ? 1 : reader.getShardCount());
   }
 
+  /** Returns the event's deadline, or a later one while it runs as a huge read. */
+  long computeDeadlineNs() {
+    return reader == null ? spec.deadlineNs() : reader.computeDeadlineNs();
+  }
+
   boolean hasWorkerTask() {
     return timer.hasTask();
   }

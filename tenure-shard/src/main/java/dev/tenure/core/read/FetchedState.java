@@ -1,40 +1,36 @@
 package dev.tenure.core.read;
 
-import dev.tenure.core.cache.NodeState;
+import dev.tenure.core.cache.CutView;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.SnapshotCache;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.RunResult;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one {@link Cut} has fetched from the other shards, and the memory that is reserved for it.
- * The event loop adds answers while no run is under way, and the next run's worker decodes them.
+ * The event loop adds answers while no run is under way, and the next run's worker indexes them.
  */
 final class FetchedState {
-  /** The cache and the run's buffers take this many times the size of the encoded slices. */
+  /**
+   * The answers, their index and the run's buffers take this many times the size of the encoded
+   * slices.
+   */
   private static final int MEMORY_FACTOR = 2;
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Answer(int shard, byte[] encodedSlices) {}
-
   private final LeaderTerm leader;
-  private final SnapshotCache cache;
-  private final Queue<Answer> answers = new ArrayDeque<>();
+  private final SnapshotCache cache = new SnapshotCache();
+  private @Nullable CutView view;
   private long reservedBytes;
   private EncodedReads misses = EncodedReads.EMPTY;
   private boolean hasNewMisses;
 
-  FetchedState(LeaderTerm leader, NodeState nodeState) {
+  FetchedState(LeaderTerm leader) {
     this.leader = leader;
-    this.cache =
-        new SnapshotCache(
-            nodeState, leader.getShard(), leader.getStore(), leader.getOptions().storeLayout());
   }
 
   /** Keeps an answer for the next run, and returns null, or why the read is refused. */
@@ -48,7 +44,7 @@ final class FetchedState {
               + " has no memory for more state of other shards; read less in one event");
     }
     reservedBytes += byteCount;
-    answers.add(new Answer(shard, encodedSlices));
+    cache.addAnswer(shard, encodedSlices);
     return null;
   }
 
@@ -62,20 +58,22 @@ final class FetchedState {
     return reservedBytes < leader.getMemory().getMaxReadBytes() / 2;
   }
 
-  PlanningView createView() {
-    return cache.createView();
+  /** Returns views of {@code local} and the answers. {@code base} supplies no unit. */
+  SnapshotRun.ViewFactory createViewFactory(
+      PlanningView base, ShardSnapshot local, boolean isBulkRead) {
+    return onLongRead ->
+        view =
+            new CutView(
+                base, leader.getStore(), local.getSnapshot(), onLongRead, cache, isBulkRead);
   }
 
-  /** Stores the new answers, and executes {@code run}, which reads {@code view}. On a worker. */
-  RunResult executeRun(PlanningView view, Supplier<RunResult> run) {
-    for (Answer answer = answers.poll(); answer != null; answer = answers.poll()) {
-      cache.putSlices(answer.shard(), answer.encodedSlices());
-    }
+  /** Indexes the new answers, and executes {@code run}, which reads the last view. On a worker. */
+  RunResult executeRun(Supplier<RunResult> run) {
+    cache.indexAnswers();
     RunResult result = run.get();
     if (result instanceof RunResult.Incomplete) {
       EncodedReads.Builder builder = new EncodedReads.Builder();
-      view.collectMisses()
-          .forEach((shard, reads) -> reads.forEach(read -> builder.addRead(shard, read)));
+      Objects.requireNonNull(view).collectMisses(builder::addRead);
       EncodedReads previous = misses;
       misses = builder.build();
       hasNewMisses = !misses.isEmpty() && !misses.hasSameReads(previous);

@@ -75,6 +75,10 @@ final class GatedRead implements Cut.Listener {
     cut.closeGates(key.describeReader(), expectedReads);
   }
 
+  boolean isHugeAndRunning() {
+    return expectedReads.isHuge() && (runView != null || fetchedState != null);
+  }
+
   int findSilentShard() {
     return cut == null ? -1 : cut.findSilentShard();
   }
@@ -103,7 +107,7 @@ final class GatedRead implements Cut.Listener {
       caller.listener.advanceTime(latestUs - nowUs < MAX_TIME_ADVANCE_US ? latestUs : 0);
     }
     if (expectedReads.spansShards()) {
-      fetchedState = new FetchedState(leader, reads.nodeState);
+      fetchedState = new FetchedState(leader);
     }
     if (expectedReads.remoteReads().isEmpty()) {
       startRun();
@@ -165,20 +169,22 @@ final class GatedRead implements Cut.Listener {
     leader.incrementCounter("event.runs");
     leader.incrementCounter("event.worker_runs");
     FetchedState state = fetchedState;
-    PlanningView base =
-        state == null ? new PlanningView(reads.nodeState, leader.getShard()) : state.createView();
+    PlanningView base = new PlanningView(reads.nodeState, leader.getShard());
+    ShardSnapshot local = getCut().local;
+    isPredicting = state != null && expectedReads.isHuge() && state.hasSpareMemory();
     SnapshotRun run =
         new SnapshotRun(
-            leader, base, getCut().local, getCut().snapshots, /* mayRequestCut= */ false);
+            state == null
+                ? local.createViewFactory(base)
+                : state.createViewFactory(base, local, isPredicting),
+            local,
+            getCut().snapshots,
+            /* mayRequestCut= */ false);
     SnapshotReader.Listener planner = callers.getFirst().listener;
     if (expectedReads.isHuge()) {
       planner.allowLongRun();
     }
     EventInput input = planner.createInput();
-    isPredicting = state != null && expectedReads.isHuge() && state.hasSpareMemory();
-    if (isPredicting) {
-      run.view.markBulkRead();
-    }
     runView = base;
     leader
         .getEnvironment()
@@ -190,8 +196,7 @@ final class GatedRead implements Cut.Listener {
               } else if (state == null) {
                 return run.executeRun(view -> planner.runEvent(input, view));
               }
-              return state.executeRun(
-                  base, () -> run.executeRun(view -> planner.runEvent(input, view)));
+              return state.executeRun(() -> run.executeRun(view -> planner.runEvent(input, view)));
             },
             result -> {
               if (!hasEnded) {

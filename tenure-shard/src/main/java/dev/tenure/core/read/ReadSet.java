@@ -112,10 +112,7 @@ record ReadSet(
       } else if (UnitKeys.compare(
               claim.getData(), claim.getKeyOffset(), claim.getKeyLength(), UnitKeys.ENTRIES)
           >= 0) {
-        byte[] key = claim.copyKey();
-        reads.addRead(
-            claims.shard(),
-            new RangeRead(claims.context(), key, UnitKeys.getSuccessor(key), false, 1));
+        reads.addRead(claims.shard(), RangeRead.ofUnit(claims.context(), claim.copyKey()));
       }
     }
   }

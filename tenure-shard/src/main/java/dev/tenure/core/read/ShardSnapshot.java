@@ -3,6 +3,8 @@ package dev.tenure.core.read;
 import dev.tenure.core.access.ContextHashes;
 import dev.tenure.core.access.Gate;
 import dev.tenure.core.access.Gates;
+import dev.tenure.core.cache.PlanningView;
+import dev.tenure.core.cache.SnapshotView;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ReadMessage.SnapshotTaken;
 import dev.tenure.core.store.ReadSnapshot;
@@ -84,6 +86,11 @@ final class ShardSnapshot {
 
   ReadSnapshot getSnapshot() {
     return Objects.requireNonNull(snapshot, "the gate has not drained");
+  }
+
+  /** Returns views of the snapshot, which read the other shards from {@code base}. */
+  SnapshotRun.ViewFactory createViewFactory(PlanningView base) {
+    return onLongRead -> new SnapshotView(base, leader.getStore(), getSnapshot(), onLongRead);
   }
 
   void close() {

@@ -3,6 +3,7 @@ package dev.tenure.core.read;
 import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
@@ -29,6 +30,15 @@ public final class SnapshotReader {
   /** Each open snapshot slows the shard's writes. Further first runs only find their contexts. */
   private static final int MAX_OPEN_SNAPSHOTS = 16;
 
+  /**
+   * A huge read that has its snapshots delays nobody, so it may end this long after its deadline.
+   * Its client waits 2 s for an answer that is due then.
+   */
+  private static final long DEADLINE_EXTENSION_NS = 1_250_000_000;
+
+  private static final Refusal DEADLINE_REFUSAL =
+      RefusalCause.DEADLINE.createRefusal("deadline exceeded while planning");
+
   /** The part of the event that plans. */
   public interface Listener {
     /** Returns the input of a run on a worker. */
@@ -46,7 +56,7 @@ public final class SnapshotReader {
     /** Plans again, starting with a run on a worker. */
     void planEvent(Consumer<RunResult> onResult);
 
-    /** Refuses the event, because the state of another shard cannot be fetched. */
+    /** Refuses the event, because it cannot get the state that it needs, or not in time. */
     void onFetchFailed(Refusal refusal);
   }
 
@@ -93,6 +103,12 @@ public final class SnapshotReader {
     return gatedRead == null ? -1 : gatedRead.findSilentShard();
   }
 
+  /** Returns until when the event may go on now, which is later while a huge read is running. */
+  public long computeDeadlineNs() {
+    return deadlineNs
+        + (gatedRead != null && gatedRead.isHugeAndRunning() ? DEADLINE_EXTENSION_NS : 0);
+  }
+
   /** Skips the first run, and returns true, if an equal call has lately needed a gate. */
   public boolean trySkipFirstRun() {
     ReadSet recent = needsFirstRun ? null : reads.recentReads.findReadSet(createKey());
@@ -108,8 +124,7 @@ public final class SnapshotReader {
     snapshot.openSnapshot();
     run =
         new SnapshotRun(
-            leader,
-            base,
+            snapshot.createViewFactory(base),
             snapshot,
             Map.of(leader.getShard(), snapshot.takeSnapshot()),
             /* mayRequestCut= */ !hasRequestedCut);
@@ -197,7 +212,9 @@ public final class SnapshotReader {
 
   /** Waits for a gate on {@code readSet}, unless that is small. */
   void awaitGate(ReadSet readSet, boolean isShareable) {
-    if (readSet.isLarge()) {
+    if (isOverdue()) {
+      listener.onFetchFailed(DEADLINE_REFUSAL);
+    } else if (readSet.isLarge()) {
       reads.addCaller(this, readSet, isShareable);
     } else {
       takeAccess();
@@ -219,14 +236,27 @@ public final class SnapshotReader {
 
   void repeatFirstRun() {
     needsFirstRun = true;
-    listener.planEvent(onResult);
+    planAgain();
   }
 
   /** Continues as an ordinary event. */
   void takeAccess() {
     leader.incrementCounter("read.fallbacks");
     isDisabled = true;
-    listener.planEvent(onResult);
+    planAgain();
+  }
+
+  private void planAgain() {
+    if (isOverdue()) {
+      listener.onFetchFailed(DEADLINE_REFUSAL);
+    } else {
+      listener.planEvent(onResult);
+    }
+  }
+
+  /** Only the run for which the deadline was extended may finish, so nothing commits that late. */
+  private boolean isOverdue() {
+    return leader.getNowNs() - deadlineNs >= 0;
   }
 
   /** The plan of a run may still be valid, which is the better chance if no other run can end. */

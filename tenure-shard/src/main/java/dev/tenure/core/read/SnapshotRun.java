@@ -1,8 +1,6 @@
 package dev.tenure.core.read;
 
-import dev.tenure.core.cache.PlanningView;
 import dev.tenure.core.cache.SnapshotView;
-import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ReadMessage.SnapshotTaken;
 import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.RunResult;
@@ -12,6 +10,7 @@ import dev.tenure.core.unit.Footprint;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run on snapshots. A worker executes it, and the event loop then judges it. */
@@ -34,25 +33,23 @@ final class SnapshotRun {
   private final ShardSnapshot local;
   private final Map<Integer, SnapshotTaken> snapshots;
 
+  /** Creates the view of a run, whose {@link StateView#continueLongRead} is {@code onLongRead}. */
+  interface ViewFactory {
+    SnapshotView createView(IntPredicate onLongRead);
+  }
+
   /**
-   * Prepares a run on {@code local} and {@code base}.
+   * Prepares a run on {@code local} and the other snapshots.
    *
-   * @param snapshots by shard. If there are several, {@code base} reads only their copies
+   * @param snapshots by shard. If there are several, the view must read only their copies
    * @param mayRequestCut whether the run may end with {@link #needsCut}
    */
   SnapshotRun(
-      LeaderTerm leader,
-      PlanningView base,
+      ViewFactory views,
       ShardSnapshot local,
       Map<Integer, SnapshotTaken> snapshots,
       boolean mayRequestCut) {
-    this.view =
-        new SnapshotView(
-            base,
-            leader.getStore(),
-            local.getSnapshot(),
-            snapshots.size() > 1,
-            this::continueLongRead);
+    this.view = views.createView(this::continueLongRead);
     this.mayRequestCut = mayRequestCut;
     this.local = local;
     this.snapshots = snapshots;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large reads of several shards. */
@@ -313,6 +314,36 @@ class SnapshotCutTest extends LargeReadScenario {
     assertThat(cluster.getCount("read.cuts")).isGreaterThan(4);
     assertThat(cluster.getCount("read.fallbacks")).isZero();
     notices.deliverMessages();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, COMMITTED", "2500, REFUSED"})
+  void deadlineOfAHugeRunIsExtendedOnce(int runMs, Reply.Status expectedStatus) {
+    cluster.submitEvent(0, readBoth).awaitResult();
+    cluster.workerDelayMs = runMs;
+    Call read =
+        createRead(HUGE_FIELD_COUNT, readBoth).setTimeoutMs(3_000).sendCopy(Request.Kind.ONLY_COPY);
+    cluster.clock.runFor(3_900);
+    assertThat(read.replies).isEmpty();
+    cluster.clock.runFor(400);
+
+    assertThat(read.replies).extracting(Reply::status).containsExactly(expectedStatus);
+  }
+
+  /** The run on snapshots ends after 1,200 ms, and one with access would within the extension. */
+  @Test
+  void hugeRunThatWritesDoesNotCommitAfterItsDeadline() {
+    cluster.submitEvent(0, readBoth).awaitResult();
+    cluster.workerDelayMs = 400;
+    Call call =
+        createRead(
+            LARGE_FIELD_COUNT,
+            run -> List.of(readBothInLongRun(run), run.incrementField(onShard1, 0)));
+    call.setTimeoutMs(1_100).sendCopy(Request.Kind.ONLY_COPY);
+    cluster.clock.runFor(3_000);
+
+    assertThat(call.awaitReply().status()).isEqualTo(Reply.Status.REFUSED);
+    assertThat(cluster.readField(onShard1, 0)).isZero();
   }
 
   @Test

@@ -29,8 +29,6 @@ public final class PlanningView implements StateView {
   private static final int MAX_SCAN_READ_AHEAD = 1 << 16;
   private static final byte[] UNKNOWN = {};
 
-  private record Miss(int shard, RangeRead read) {}
-
   /** See {@link #announceFullScan}. */
   public record FullScan(int shard, ContextKey context) {}
 
@@ -209,8 +207,7 @@ public final class PlanningView implements StateView {
       return value;
     }
     if (!addSummaryMiss(shard, context) || UnitKeys.compare(key, UnitKeys.ENTRIES) >= 0) {
-      misses.add(
-          new Miss(shard, new RangeRead(context, key, UnitKeys.getSuccessor(key), false, 1)));
+      misses.add(new Miss(shard, RangeRead.ofUnit(context, key)));
     }
     throw new CacheMissException();
   }
@@ -258,12 +255,15 @@ public final class PlanningView implements StateView {
       scannedUnitCount += units.size();
       return units;
     }
-    // Reading ahead in proportion to what was scanned makes a long iteration repeat only a few
-    // times.
-    int readAhead = (int) Math.min(4L * scannedUnitCount, MAX_SCAN_READ_AHEAD);
-    RangeRead read = new RangeRead(context, from, to, isDescending, Math.max(limit, readAhead));
+    RangeRead read =
+        new RangeRead(context, from, to, isDescending, addReadAhead(limit, scannedUnitCount));
     misses.add(new Miss(shard, skipKnownKeys(copy, read)));
     throw new CacheMissException();
+  }
+
+  /** Reading ahead in proportion to what was scanned makes a long iteration repeat a few times. */
+  static int addReadAhead(int limit, int scannedUnitCount) {
+    return Math.max(limit, (int) Math.min(4L * scannedUnitCount, MAX_SCAN_READ_AHEAD));
   }
 
   @Override
@@ -302,7 +302,7 @@ public final class PlanningView implements StateView {
   }
 
   private RangeRead createSummaryRead(ContextKey context) {
-    return omitsLargeFields ? RangeRead.ofGraphSummary(context) : RangeRead.ofSummary(context);
+    return RangeRead.ofSummary(context, omitsLargeFields);
   }
 
   /** Returns the home shard of {@code context}, or records a miss and returns -1. */

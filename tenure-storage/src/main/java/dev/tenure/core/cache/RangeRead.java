@@ -20,6 +20,14 @@ public record RangeRead(
     return new RangeRead(context, UnitKeys.MIN, UnitKeys.FIELDS, false, SUMMARY_LIMIT);
   }
 
+  static RangeRead ofSummary(ContextKey context, boolean omitsLargeFields) {
+    return omitsLargeFields ? ofGraphSummary(context) : ofSummary(context);
+  }
+
+  public static RangeRead ofUnit(ContextKey context, byte[] key) {
+    return new RangeRead(context, key, UnitKeys.getSuccessor(key), false, 1);
+  }
+
   boolean isSummary() {
     return Arrays.equals(from, UnitKeys.MIN) && Arrays.equals(to, UnitKeys.ENTRIES);
   }

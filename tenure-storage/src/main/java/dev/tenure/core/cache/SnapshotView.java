@@ -1,6 +1,5 @@
 package dev.tenure.core.cache;
 
-import dev.tenure.core.run.CacheMissException;
 import dev.tenure.core.run.PageSink;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.store.ReadSnapshot;
@@ -19,37 +18,28 @@ import org.jspecify.annotations.Nullable;
  * The view of a run on a worker that reads its coordinator's shard from a {@link ReadSnapshot}, and
  * the other shards from a {@link PlanningView}, which also records the misses.
  */
-public final class SnapshotView implements StateView {
+public sealed class SnapshotView implements StateView permits CutView {
   private final PlanningView base;
   private final int ownShard;
   private final UnitStore store;
   private final ReadSnapshot snapshot;
-  private final boolean hasRemoteSnapshots;
   private final IntPredicate onLongRead;
   private @Nullable RowCursor lastRow;
   private boolean hasLocatedRemoteContext;
-  private boolean hasAssumedValue;
   private boolean hasReadSeed;
-  private boolean isBulkRead;
 
   /**
    * Creates a view of {@code snapshot}, which belongs to {@code store}.
    *
-   * @param hasRemoteSnapshots whether {@code base} is a view of a {@link SnapshotCache}
    * @param onLongRead implements {@link #continueLongRead}
    */
   public SnapshotView(
-      PlanningView base,
-      UnitStore store,
-      ReadSnapshot snapshot,
-      boolean hasRemoteSnapshots,
-      IntPredicate onLongRead) {
+      PlanningView base, UnitStore store, ReadSnapshot snapshot, IntPredicate onLongRead) {
     this.base = base;
     this.ownShard = base.getCoordinatorShard();
     this.store = store;
     this.onLongRead = onLongRead;
     this.snapshot = snapshot;
-    this.hasRemoteSnapshots = hasRemoteSnapshots;
   }
 
   /**
@@ -57,7 +47,7 @@ public final class SnapshotView implements StateView {
    * validate that value, so the run counts as a miss.
    */
   public boolean hasAssumedValue() {
-    return hasAssumedValue;
+    return false;
   }
 
   public boolean hasReadSeed() {
@@ -73,26 +63,12 @@ public final class SnapshotView implements StateView {
     return onLongRead.test(unitCount);
   }
 
-  @Override
-  public boolean isBulkRead() {
-    return isBulkRead;
-  }
-
-  /** See {@link #isBulkRead}. */
-  public void markBulkRead() {
-    isBulkRead = true;
-  }
-
   /** A context may have moved or been deleted since the snapshot, so its header there decides. */
   @Override
   public int locateContext(ContextKey context) {
-    if (base.getRoutingShard() >= 0) {
-      byte[] header = readUnit(ownShard, context, UnitKeys.HEADER);
-      if (Header.isResident(header)) {
-        return ownShard;
-      } else if (hasRemoteSnapshots && getShardLayout().getHashShard(context) == ownShard) {
-        return Header.findHomeShard(ownShard, header);
-      }
+    if (base.getRoutingShard() >= 0
+        && Header.isResident(readUnit(ownShard, context, UnitKeys.HEADER))) {
+      return ownShard;
     }
     int shard = base.locateContext(context);
     hasLocatedRemoteContext |= shard != ownShard;
@@ -118,15 +94,9 @@ public final class SnapshotView implements StateView {
   @Override
   public byte @Nullable [] readUnitOrAssume(
       int shard, ContextKey context, byte[] key, byte @Nullable [] assumed) {
-    if (shard != ownShard && !hasRemoteSnapshots) {
-      return base.readUnitOrAssume(shard, context, key, assumed);
-    }
-    try {
-      return readUnit(shard, context, key);
-    } catch (CacheMissException _) {
-      hasAssumedValue = true;
-      return assumed;
-    }
+    return shard == ownShard
+        ? readUnit(shard, context, key)
+        : base.readUnitOrAssume(shard, context, key, assumed);
   }
 
   @Override
