@@ -362,6 +362,37 @@ class SnapshotReadTest extends LargeReadScenario {
     notices.deliverMessages();
   }
 
+  /** The second gate times out too, after which the next would wait for 600 ms. */
+  @Test
+  void failoverOfAHoldersCoordinatorEndsTheBackoff() {
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = submitRead(readBoth);
+    submitWritesFor(450);
+    assertThat(cluster.getCount("gate.timeouts")).isEqualTo(2);
+    notices.stopHolding();
+    cluster.replaceLeader(3, true);
+
+    assertCommitsWithin(20, read);
+  }
+
+  @Test
+  void singleLongPauseDelaysTheNextRoundOnlyBriefly() {
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = submitRead(readBoth);
+    submitWritesFor(120);
+    assertThat(cluster.getCount("gate.timeouts")).isOne();
+    notices.deliverMessages();
+
+    assertCommitsWithin(100, read);
+  }
+
+  private void submitWritesFor(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 3) {
+      cluster.submitEvent(1, run -> run.addBelowLimit(second, 1, 9_999));
+      cluster.clock.runFor(3);
+    }
+  }
+
   /** No writer arrives at the gates, as when the windows of their shards are full. */
   @Test
   void readTakesNoAccessWhileManyWritersAreQueued() {
