@@ -60,10 +60,11 @@ final class RoundPacer {
     }
   }
 
-  /** Charges the last pause as a single long one if it may have waited for {@code shard}. */
+  /** Forgets the last pause, and shortens its backoff, if it may have waited for {@code shard}. */
   void onLeaderChanged(int shard) {
-    if (chargedNs > BASE_CHARGE_NS && leader.getLinks().wasSilentSince(shard, startNs)) {
-      nextRoundNs = startNs + pauseNs + WRITER_TIME_FACTOR * BASE_CHARGE_NS;
+    if (leader.getLinks().wasSilentSince(shard, startNs)) {
+      long latestNs = startNs + pauseNs + WRITER_TIME_FACTOR * BASE_CHARGE_NS;
+      nextRoundNs = latestNs - nextRoundNs < 0 ? latestNs : nextRoundNs;
       pauseNs = 0;
       chargedNs = 0;
     }
