@@ -57,7 +57,6 @@ public final class ShardLinks {
       this.sendWindow = new SendWindow(scheduler, shardCount);
       this.handDownWindow = new SendWindow(scheduler, shardCount);
       this.lastHeardNs = nowNs;
-      this.lastReportNs = nowNs;
       this.answeringUntilNs = nowNs;
       this.resends = new ResendLimiter(nowNs);
     }
@@ -161,11 +160,6 @@ public final class ShardLinks {
    */
   public boolean isSilent(int shard) {
     return getLink(shard).isSilent;
-  }
-
-  /** Returns whether {@link #checkSilence} has found {@code shard} silent after {@code sinceNs}. */
-  public boolean wasSilentSince(int shard, long sinceNs) {
-    return getLink(shard).lastReportNs - sinceNs > 0;
   }
 
   public boolean isAnyShardSilent() {

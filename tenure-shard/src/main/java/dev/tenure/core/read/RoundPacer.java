@@ -7,14 +7,16 @@ import dev.tenure.core.commit.LeaderTerm;
  * multiple of the pause. Event loop only.
  *
  * <p>Overload lengthens every pause, and a failover only one or two. So a long pause is
- * <em>charged</em> only as far as the one before it was as long, and a failover ends its backoff.
+ * <em>charged</em> only as far as the one before it was as long.
  */
 final class RoundPacer {
   /** The writers get this many times the charged pause. */
   private static final int WRITER_TIME_FACTOR = 3;
 
-  /** This much of a pause is charged whatever preceded it. */
-  private static final long BASE_CHARGE_NS = 34_000_000;
+  /**
+   * This much of a pause is always charged, so that the backlog of a failover drains without gates.
+   */
+  private static final long BASE_CHARGE_NS = 100_000_000;
 
   /**
    * Among many writers a round's interval is at least the square of the charged pause, in this
@@ -57,16 +59,6 @@ final class RoundPacer {
     long earliestNs = startNs + chargedNs / PAUSE_UNIT_NS * chargedNs;
     if (earliestNs - nextRoundNs > 0) {
       nextRoundNs = earliestNs;
-    }
-  }
-
-  /** Forgets the last pause, and shortens its backoff, if it may have waited for {@code shard}. */
-  void onLeaderChanged(int shard) {
-    if (leader.getLinks().wasSilentSince(shard, startNs)) {
-      long latestNs = startNs + pauseNs + WRITER_TIME_FACTOR * BASE_CHARGE_NS;
-      nextRoundNs = latestNs - nextRoundNs < 0 ? latestNs : nextRoundNs;
-      pauseNs = 0;
-      chargedNs = 0;
     }
   }
 }

@@ -84,11 +84,6 @@ public final class SnapshotReads {
     }
   }
 
-  public void onLeaderChanged(int shard) {
-    pacer.onLeaderChanged(shard);
-    scheduleRound();
-  }
-
   /** Returns whether this shard coordinates no read, and has no closed gate. */
   public boolean isIdle() {
     return queuedReads.isEmpty()

@@ -259,7 +259,6 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     participant.onLeaderChanged(shard);
     coordinator.onLeaderChanged(shard);
     fetcher.onLeaderChanged(shard);
-    events.getSnapshotReads().onLeaderChanged(shard);
     censusRegistry.onLeaderChanged(shard);
     admission.onLeaderChanged(shard);
     if (followUps != null) {

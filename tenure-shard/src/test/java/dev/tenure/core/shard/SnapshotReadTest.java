@@ -383,28 +383,21 @@ class SnapshotReadTest extends LargeReadScenario {
     assertThat(cluster.getCount("event.escalations")).isZero();
   }
 
-  /** The second gate times out too, after which the next would wait for 600 ms. */
+  /** The square of this pause of about 250 ms would be 4 s. */
   @Test
-  void failoverOfAHoldersCoordinatorEndsTheBackoff() {
+  void singleLongPauseDelaysTheNextRoundLittle() {
+    ContextKey remote = cluster.createContext(1, 1);
+    cluster.delayMessages(0, 1, ShardMessage.Prepare.class, 40);
+    for (int index = 0; index < 100; index++) {
+      cluster.submitEvent(0, run -> run.addBelowLimit(remote, 0, 999)).awaitResult();
+    }
     Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
     Call read = submitRead(readBoth);
-    submitWritesFor(450);
-    assertThat(cluster.getCount("gate.timeouts")).isEqualTo(2);
-    notices.stopHolding();
-    cluster.replaceLeader(3, true);
-
-    assertCommitsWithin(20, read);
-  }
-
-  @Test
-  void singleLongPauseDelaysTheNextRoundOnlyBriefly() {
-    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
-    Call read = submitRead(readBoth);
-    submitWritesFor(120);
+    submitWritesFor(300);
     assertThat(cluster.getCount("gate.timeouts")).isOne();
     notices.deliverMessages();
 
-    assertCommitsWithin(100, read);
+    assertCommitsWithin(350, read);
   }
 
   private void submitWritesFor(int durationMs) {
