@@ -34,7 +34,6 @@ final class WaitingRule {
   private final long rank;
   private Scope scope = Scope.EVERYTHING;
   private Scheduler.@Nullable Cancellable graceTimer;
-  private @Nullable Part lastGatedPart;
 
   WaitingRule(LeaderTerm leader, Attempt attempt, Parts parts, WaitPolicy waitPolicy, long rank) {
     this.leader = leader;
@@ -136,26 +135,11 @@ final class WaitingRule {
         part.releaseAccess();
       }
     }
-    reportYieldAtGate();
+    attempt.listener.onYield();
     if (attempt.isPreparing() && !isRestricted()) {
       attempt.requestAccess();
     }
     attempt.advanceAttempt();
-  }
-
-  /**
-   * Two writers at one gate take turns at a unit that both need, until the gate opens. Neither
-   * starves, so only the first such yield counts toward exclusive admission.
-   */
-  private void reportYieldAtGate() {
-    Part gated = parts.local;
-    while (gated != null && !gated.isGated) {
-      gated = gated.next;
-    }
-    if (gated != lastGatedPart) {
-      lastGatedPart = gated;
-      attempt.listener.onYield();
-    }
   }
 
   /** The event of a carried grant may be queued for a slot that the grant's waiter occupies. */

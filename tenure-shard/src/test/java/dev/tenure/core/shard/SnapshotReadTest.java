@@ -362,27 +362,6 @@ class SnapshotReadTest extends LargeReadScenario {
     notices.deliverMessages();
   }
 
-  @Test
-  void writersThatTakeTurnsAtOneGateAreNotAdmittedExclusively() {
-    ContextKey shared = cluster.createContext(1, 1);
-    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
-    Call read = submitRead(readBoth);
-    cluster.clock.runFor(1);
-    List<Call> writes =
-        List.of(
-            cluster.submitEvent(
-                2, run -> run.incrementField(shared, 0) + run.incrementField(second, 1)),
-            cluster.submitEvent(
-                3, run -> run.readField(shared, 0) + run.incrementField(second, 2)));
-    cluster.clock.runFor(90);
-    notices.deliverMessages();
-
-    read.awaitResult();
-    writes.forEach(Call::awaitResult);
-    assertThat(cluster.getCount("gate.yields")).isGreaterThan(32);
-    assertThat(cluster.getCount("event.escalations")).isZero();
-  }
-
   /** The square of this pause of about 250 ms would be 4 s. */
   @Test
   void singleLongPauseDelaysTheNextRoundLittle() {
