@@ -27,12 +27,14 @@ final class MoveQueue {
 
   /**
    * A shard spreads to one in this many shards at a time, and so stops about that part of its
-   * events. With more, the stopped events fill the windows; with fewer, the backlog grows for
-   * longer.
+   * events. A move mostly waits for round trips, so with fewer the backlog grows for longer.
    */
-  private static final int SHARDS_PER_RUNNING_SPREAD = 20;
+  private static final int SHARDS_PER_RUNNING_SPREAD = 7;
 
   private static final int MIN_RUNNING_SPREADS = 2;
+
+  /** More would only share the source's loop. */
+  private static final int MAX_RUNNING_SPREADS = 8;
 
   private static final int MAX_ROOTS_PER_MOVE = 64;
 
@@ -158,8 +160,10 @@ final class MoveQueue {
     return switch (kind) {
       case GATHERED -> MAX_RUNNING_GATHERINGS;
       case SPREAD ->
-          Math.max(
-              MIN_RUNNING_SPREADS, leader.getLinks().getShardCount() / SHARDS_PER_RUNNING_SPREAD);
+          Math.clamp(
+              leader.getLinks().getShardCount() / SHARDS_PER_RUNNING_SPREAD,
+              MIN_RUNNING_SPREADS,
+              MAX_RUNNING_SPREADS);
       case ATTRACTED, RETURNED, SPLIT -> 1;
     };
   }

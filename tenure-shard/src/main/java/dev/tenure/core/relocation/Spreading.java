@@ -24,9 +24,6 @@ final class Spreading {
 
   private static final int SAMPLE_SIZE = 2_048;
 
-  /** With so many visits, this loop is saturated while a typical one is mostly idle. */
-  private static final int DOMINANT_VISITS_PER_EVENT = 32;
-
   /** The cluster is busy if more than one in this many shards are. */
   private static final int SHARDS_PER_BUSY_SHARD = 5;
 
@@ -55,8 +52,8 @@ final class Spreading {
    */
   private static final List<Load> TRIGGERS =
       List.of(
-          new Load(100_000_000, 0.6, 0, 15_000, DOMINANT_VISITS_PER_EVENT),
-          new Load(300_000_000, 0.9, 0, 8_000, DOMINANT_VISITS_PER_EVENT),
+          new Load(100_000_000, 0.6, 0, 15_000, 32),
+          new Load(300_000_000, 0.9, 0, 8_000, 32),
           new Load(1_000_000_000, 0.6, 0.5, 15_000, 22),
           new Load(4_000_000_000L, 0.6, 0.5, 6_000, 4),
           new Load(4_000_000_000L, 0.95, 0, 8_000, 4));
@@ -194,12 +191,15 @@ final class Spreading {
     period = new Interval();
   }
 
-  /** Spread events cost about a sixth more CPU, which lowers the rate of a cluster that is busy. */
+  /**
+   * Spread events cost about a sixth more CPU. If a loop is saturated below a whole core while the
+   * others are busy too, the cluster lacks cores, and spreading would lower its rate.
+   */
   private boolean isWorthRelieving(Interval span) {
     ShardLinks links = leader.getLinks();
     boolean isClusterBusy = links.countBusyShards() * SHARDS_PER_BUSY_SHARD > links.getShardCount();
     return TRIGGERS.stream()
-        .filter(load -> !isClusterBusy || load.visitsPerEvent() >= DOMINANT_VISITS_PER_EVENT)
+        .filter(load -> !isClusterBusy || load.lateShare() == 0)
         .anyMatch(span::hasLoad);
   }
 

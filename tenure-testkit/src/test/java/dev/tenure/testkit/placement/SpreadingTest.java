@@ -199,27 +199,21 @@ class SpreadingTest {
         .isEqualTo(outcomes.size());
   }
 
+  /** Bursts delay the timers of a loop that uses less than a core, as waits for its core do. */
   @Test
-  void saturatedShardOfABusyClusterSpreadsNothing() {
+  void shardWithLateTimersSpreadsBelowAWholeCore() {
     createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
-    cluster
-        .getNodes()
-        .forEach(node -> node.setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(3)));
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(2));
 
-    // Shard 0 learns that the others are busy from the events that it coordinates itself.
-    sendEvents(
-        5_000,
-        index ->
-            index % 101 != 0
-                ? submitIncrement(index)
-                : client.submit(
-                    root,
-                    TreeNode::incrementWith,
-                    asContext(branches.getFirst()),
-                    asContext(visitors.get(index % FEW_VISITORS))));
+    for (int burstIndex = 0; burstIndex < 95; burstIndex++) {
+      for (int index = 0; index < 380; index++) {
+        var _ = submitIncrement(index);
+      }
+      cluster.runFor(Duration.ofMillis(50));
+    }
+    cluster.runFor(Duration.ofSeconds(2));
 
-    branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
   }
 
   @Test
