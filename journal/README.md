@@ -146,6 +146,7 @@ An entry that is marked as superseded names its successor.
 - [An independent trial of format 6](format-6-trial.md)
 - [Gathering contended contexts at their common ancestor](gathering.md)
 - [A huge read has no read set to start from](huge-reads.md)
+- [A huge read indexes its fetched snapshots in place](fetched-snapshots-in-place.md)
 - [Loops balance their leaders themselves](leaders-by-load.md)
 - [A read of one shard has no plan](local-reads.md)
 - [The first seconds of a race](onset-of-contention.md)
@@ -158,6 +159,7 @@ An entry that is marked as superseded names its successor.
 - [A status page that says what it does not know](status-page-truth.md)
 - [A sudden overload](sudden-overload.md)
 - [A writer at a gate gives up only what is awaited, and the reader gives way](writers-at-gates.md)
+- [One long pause does not show an overload](gates-in-a-failover.md)
 - [Measuring the work on contention and cost](measuring-contention-and-cost.md)
 - [Adding shards online](adding-shards.md)
 - [Counter shares](counter-shares.md)

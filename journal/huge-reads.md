@@ -1,5 +1,7 @@
 # A huge read has no read set to start from
 
+[Fetched snapshots in place](fetched-snapshots-in-place.md) supersedes the result.
+
 **Problem.** An event could access 500,000 units, so a report over 400,000 students was refused. Even below the limit, its first run fetched everything through the node's cache only to learn its contexts, and the gated run fetched it again.
 
 **Rule.** Every 32,768 units, a run that has written nothing asks its view whether to go on. A first run that has read another shard is interrupted. Gates then close on every context of every shard that is not silent,
