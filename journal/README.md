@@ -503,5 +503,6 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A shard that had recovered was refused as unreachable, without a query](bugs/recovered-shard-is-refused-without-a-query.md)
 - [An HTTP rejection lacked its exception after a deployment](bugs/rejection-without-its-exception.md)
 - [An answer to an earlier process made every shard lag for ever](bugs/answer-to-an-earlier-process-stalls-a-shard.md)
+- [The forced recovery of a proposal supersedes its successor](bugs/forced-proposal-supersedes-its-successor.md)
 - [A founder of an added shard voted with an empty log](bugs/founder-votes-with-an-empty-log.md)
 - [A stored term superseded a replica that was only unreadable](bugs/term-supersedes-unreadable-state.md)

@@ -93,3 +93,17 @@ writes that it appends lazily. It now waits until no log has grown for 200 ms.
 
 With the product code of 5425cd4, seeds 1 to 40,000 of the four workloads passed, except seed 34727 of `graph`: the checker found no serial order within 2,000,000 states.
 With a limit of 40,000,000 it found one, so that history is serializable too.
+
+## The cost of a sweep
+Measured around 56b3f2dc on a shared machine at a load average of 40 to 110, as CPU time of the whole JVM, one run each.
+
+| workload | core-seconds per seed in a run of 400 | in a run of 2,000 |
+| --- | --- | --- |
+| `graph`, `quotas`, `registration`, `messages` | 0.49 to 0.64 | 0.21 to 0.31 |
+| `reports` | 0.86 | 0.42 |
+| `huge-reports` | 3.0 | not run |
+
+Compilation takes about 100 core-seconds in each JVM, so a sweep should use one JVM for each workload. The profile is flat: its top item, the task queue, has 6%.
+Huge pages with compact object headers gained nothing (338 against 339 core-seconds for 1,200 seeds). That comparison showed that a trace depended on `-Xmx`, through the nodes' default heap; 0989d856 fixes that size.
+
+`quotas` 5303345 exhausted the 2 million states of the search for a serial order, although one exists. Since 3c323110 a rejected operation is ordered as soon as it fits, without alternatives.
