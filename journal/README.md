@@ -45,6 +45,7 @@ An entry that is marked as superseded names its successor.
 - [Maintaining levels and dominators](levels-and-dominators.md)
 - [A load generator that does not measure itself](load-generator.md)
 - [Spreading a hot shard](load-spreading.md)
+- [Spreading under overload](spreading-under-overload.md)
 - [The cost of log syncs](log-syncs.md)
 - [Bounding a node's memory](memory-limits.md)
 - [Overload was still metastable](metastable-overload.md)

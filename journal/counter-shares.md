@@ -49,4 +49,4 @@ In the other, a replica was still recovering 30 s after the faults had ended.
 
 ## Limits
 - An exact read of a split counter needs every shard, so it fails while any shard is unavailable. Over 16 such reads a second merge the counter.
-- The transition refuses requests for [2 to 5 s](load-spreading.md#what-remains).
+- The transition [delays requests](spreading-under-overload.md) for about two seconds.

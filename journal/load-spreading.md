@@ -85,22 +85,8 @@ With fewer, either all shards are equally busy, or it coordinates contended even
 
 Spreading skips every context that has a way back, so it never undoes a gathering. A gathering may take a spread context, which keeps its origin.
 
-## What remains
-**The transition still refuses requests.** On 3 real nodes of 10 loops, in single unchecked runs of a build just before 996edaaa:
-
-| step from idle | refused | afterwards |
-| --- | --- | --- |
-| 80% on one department, 70,000/s | 38,351 in 3 s | not measured |
-| 80% on one department, 100,000/s | 148,000 in 5 s | p99 55 ms, with 3.5 cores stolen |
-| The same with 80% reads, closed loop | 112,289 | 284,000/s, from 184,000 |
-| 30% on one department, 130,000/s | 43,892 in 4 s | p99 122 ms |
-
-The last row should not have spread: in the simulator that load has 20 visits for each event, and that cluster reaches 152,000/s without a move.
-That build took the shard's own events as typical, and a backlog probably slowed them more than the visits. The simulator did not reproduce that.
-The shard now also reads the other shards' rates from the attempt numbers in their prepares, and uses the higher figure. I have not measured that on real nodes.
-The warm-up neither splits nor spreads, so the first transition also runs uncompiled code.
-
-`SpreadingTest` has the move without a refusal, the overload, the reads, the return, and a busy shard that is left alone.
+The transition still refused requests: 77,566 in a step to 100,000/s with 80% on one department at 3b05906e, and about 140,000 in drafts.
+[Spreading under overload](spreading-under-overload.md) has the causes, and today's triggers and pace.
 
 ## Writes of one member
 An owner that creates many independent members keeps them all on its shard, and their writes were that shard's own events, which never spread anything. So such an application was limited to one loop until its shard reached the size of a split.
