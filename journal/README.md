@@ -62,6 +62,7 @@ An entry that is marked as superseded names its successor.
 - [The cost of planning an event](planning-cost.md)
 - [Which test notices each missing safety rule](replication-safety-tests.md)
 - [Rolling restarts under load](rolling-restart.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [The roofline of the main job, and the distance to it](roofline.md)
 - [Rows in slabs](rows-in-slabs.md)
 - [Applying writes in place, and the cache in rows](apply-and-cache.md)

@@ -81,6 +81,7 @@ class ReleasedClusterIT {
           assertThat(checkTransfers(client)).containsExactlyInAnyOrderElementsOf(committedIds);
           checkState(client, descriptor, expected);
         }
+        runTenure(0, "upgrade", "finalize", "--cluster", descriptor);
         // The directories now mix the released format with the current one.
         runTenure(0, "cluster", "stop", "--data", directory);
         startCluster();
