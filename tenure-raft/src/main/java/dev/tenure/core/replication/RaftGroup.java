@@ -167,7 +167,7 @@ final class RaftGroup {
   void handleMessage(Address sender, Envelope envelope) {
     long term = envelope.term();
     RaftMessage message = envelope.body();
-    if (term > store.getTerm()) {
+    if (term > store.getTerm() && !mustKeepStoredState(message)) {
       requireGeneration(Generations.getGeneration(term), List.of(sender));
     }
     if (!checkEpochs(sender, envelope)) {
@@ -182,7 +182,7 @@ final class RaftGroup {
         mergeEpochs(reply.epochs());
         recovery.handleReply(sender, term, reply);
       }
-      case RaftMessage _ when term > store.getTerm() && mustKeepStoredState(message) -> {}
+      case RaftMessage _ when mustKeepStoredState(message) -> {}
       case VoteRequest request when request.isPreVote() ->
           election.handlePreVoteRequest(sender, term, request);
       default -> {
@@ -360,17 +360,16 @@ final class RaftGroup {
   }
 
   /**
-   * Returns whether to ignore {@code message}, which has a higher term. Storing that term would
-   * supersede any state record that is only temporarily unreadable, and with it the log. A replica
-   * without a floor supports no candidate anyway, so only a leader, which repairs it, is worth
-   * that.
+   * Returns whether this replica must store nothing for {@code message}, since that would supersede
+   * records that may be unreadable only for now. A floor or a peer's fence shows that other
+   * replicas have all that they hold, and a proposed group has no entries. Until then this replica
+   * counts toward no majority anyway.
    */
   private boolean mustKeepStoredState(RaftMessage message) {
-    return repair.isDamaged()
-        && !recovery.isTermKnown()
-        && !(message instanceof Append
-            || message instanceof SnapshotChunk
-            || message instanceof SnapshotProbe);
+    return !recovery.isTermKnown()
+        && repair.isDamaged()
+        && !(message instanceof RecoveryQuery query && query.fenceTerm() > 0)
+        && host.directory().permitsFirstElection(id, /* generation= */ Long.MAX_VALUE);
   }
 
   /** Returns whether to handle {@code envelope}. Recovery relies on no sender's freshness. */

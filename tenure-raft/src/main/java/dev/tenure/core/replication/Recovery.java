@@ -1,6 +1,7 @@
 package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.Generations;
 import dev.tenure.core.replication.RaftMessage.AbsentLoopQuery;
 import dev.tenure.core.replication.RaftMessage.RecoveryQuery;
 import dev.tenure.core.replication.RaftMessage.RecoveryReply;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * others, whose last position is the <em>floor</em>. The replica passes through three stages:
  *
  * <ol>
- *   <li>No floor: it accepts entries, but does not vote, and its replies are not binding.
+ *   <li>No floor: it accepts entries unless it is damaged, but does not vote, and its replies are
+ *       not binding.
  *   <li>Below the floor: it has adopted the highest term and abstains in it. Its replies are
  *       binding, and it votes as if its log ended at the floor, so a group in which every replica
  *       is recovering can still elect the most up-to-date one.
@@ -274,6 +276,8 @@ final class Recovery {
     } else if (claimedEpoch != group.store.epochs.getLocalEpoch()) {
       claimNextEpoch();
       sendQueries();
+    } else if (isStable && isInEarlierGeneration()) {
+      enterLatestGeneration();
     } else if (isStable) {
       adoptFloor(best.getValue().lastPosition());
     } else {
@@ -286,12 +290,27 @@ final class Recovery {
         && roundTicks >= (getTrust() == Trust.EMPTY ? EMPTY_FENCE_DELAY_TICKS : FENCE_DELAY_TICKS)
         && (floor == null || group.getLeaderAddress() == null)
         && round.hasIntactMajority()) {
+      if (isInEarlierGeneration()) {
+        enterLatestGeneration();
+        return;
+      }
       group.host.incrementCounter("replication.recovery_fences");
       fenceTerm = Math.max(highestTerm, group.store.getTerm()) + 1;
       group.enterTerm(fenceTerm, self);
       startRound();
       sendQueries();
     }
+  }
+
+  /** Only a damaged replica stays in its generation after a message of a later one. */
+  private boolean isInEarlierGeneration() {
+    return Generations.getGeneration(highestTerm)
+        > Generations.getGeneration(group.store.getTerm());
+  }
+
+  /** Empties the replica, which then starts another recovery. */
+  private void enterLatestGeneration() {
+    group.requireGeneration(Generations.getGeneration(highestTerm), List.copyOf(contacts));
   }
 
   private void claimNextEpoch() {

@@ -225,6 +225,25 @@ final class DamageTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {20, 400})
+  void transientReadErrorBesideARunningLeaderLosesNothing(int valueCount) {
+    startGroups(3, valueCount);
+    RaftNode leader = cluster.awaitLeader(GROUP);
+    for (RaftNode node : members) {
+      if (!node.equals(leader)) {
+        node.process.crash();
+        node.disk.setUnreadableFiles(file -> file.startsWith("log-"));
+        restartMember(node);
+      }
+    }
+    assertNoLeader();
+    members.forEach(node -> node.disk.setUnreadableFiles(_ -> false));
+    restartMembers();
+
+    awaitRepair();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void snapshotThatBecomesReadableIsLoadedWithoutARestart(int memberCount) {
     startGroups(memberCount, 400);
@@ -422,11 +441,13 @@ final class DamageTest {
 
   /** Starts the nodes as placement does, which hosts a group whose records are all lost. */
   private void restartMembers() {
-    for (RaftNode node : members) {
-      node.restartProcess();
-      node.host.joinGroup(GROUP, RaftCluster.getAddresses(members));
-      node.host.joinGroup(IDLE_GROUP, RaftCluster.getAddresses(members));
-    }
+    members.forEach(this::restartMember);
+  }
+
+  private void restartMember(RaftNode node) {
+    node.restartProcess();
+    node.host.joinGroup(GROUP, RaftCluster.getAddresses(members));
+    node.host.joinGroup(IDLE_GROUP, RaftCluster.getAddresses(members));
   }
 
   /** The state machines fail the test if a leader lacks a committed value. */

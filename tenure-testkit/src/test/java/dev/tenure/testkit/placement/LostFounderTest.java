@@ -69,6 +69,39 @@ class LostFounderTest {
     assertThat(getAssignment().replicas()).contains(third.getAddress());
   }
 
+  /** A replica that cannot read its term must not take its own generation for a later one. */
+  @Test
+  void transientReadErrorLosesNoWriteOfAShardThatWasProposedAgain() {
+    third.losePower();
+    addShard();
+    assertShardOpensAndServes();
+    assertThat(getAssignment().generation()).isPositive();
+    Ref<TreeNode> root = findRootOnAddedShard();
+    List<SimulatedNode> hosts = List.of(first, second);
+    PacketFilter lag =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.channel() == Channel.REPLICATION
+                    && getAddresses(hosts).contains(packet.sender())
+                    && !getAddresses(hosts).contains(packet.destination()));
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getClient().call(root, TreeNode::incrementCount);
+    for (SimulatedNode host : hosts) {
+      host.crash();
+      List<String> files = host.getDisk().listFiles();
+      host.getDisk().setUnreadableFiles(file -> file.startsWith("log-") && files.contains(file));
+    }
+    lag.stopCapture();
+    hosts.forEach(SimulatedNode::restart);
+    cluster.runFor(Duration.ofSeconds(3));
+    hosts.forEach(host -> host.getDisk().setUnreadableFiles(_ -> false));
+    hosts.forEach(SimulatedNode::restart);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getClient().call(root, TreeNode::getCount)).isEqualTo(2);
+  }
+
   @Test
   void replacedFoundersNeverElectALeader() {
     PacketFilter reports = holdClusterMessagesFrom(founders);
