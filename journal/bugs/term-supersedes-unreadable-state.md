@@ -6,11 +6,14 @@
 that peer's term, and this record replaced the real checkpoint at the next start. With two such replicas of three, the shard had `no intact copy` after the read error had passed,
 and a forced recovery lost what the third lacked. The only test had the error on every replica, so nobody campaigned.
 
-**Fix.** A damaged replica without a floor ignores higher terms, except those of a leader. It could not have voted anyway, and to drop a message is always safe.
+**First fix.** In 01024e0b a damaged replica without a floor ignored higher terms, except those of a leader. A leader that still ran superseded it as before. So did any peer of a shard in a generation above 0,
+since a replica that cannot read its term takes its own generation for a later one, and empties itself.
+
+**Fix.** Such a replica handles only the messages of recovery, and keeps its generation. A floor or a fence shows that others have all that it may hold, and only then does it store anything. It counted toward no majority before that anyway.
+A proposed shard is exempt: it has no entries, and only a new generation clears its damaged founder.
+
+**Cost.** A damaged replica catches up only after its round: milliseconds if all members answer, 2 to 5 s with a fence, and otherwise when the silent member returns.
 
 **Rejected.** Merging the two records at the next start. It must tell the entries of the empty replica from those of the real one, across several restarts.
 
-**Still open.** A leader that still runs, or a peer in a generation above 0, supersedes the unreadable replica as before. If that happens to a majority before one is repaired, the shard needs `tenure recover`.
-In the second case, which concerns a shard that was recovered or proposed again, the survivor may lack writes.
-
-**Test.** `DamageTest.transientReadErrorBesideAStaleReplicaLosesNothing`.
+**Tests.** The three named `transientReadError...` in `DamageTest` and `LostFounderTest` that have a healthy peer. Each fails without its rule.
