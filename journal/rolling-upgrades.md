@@ -21,9 +21,11 @@ preparatory release. Version 8 adds format 5 of the map, the finalization's requ
 A graceful stop already handed over its leaders. One gap remained: the stopping node still reported that it was ready, so a second one could be stopped.
 
 ## Measured
-`scripts/benchmark upgrade` with `opening` at 20,000/s: upgrade, rollback, upgrade and finalization, with the load generator of 3b05906e throughout. 32 cores, loopback, one run each.
+`scripts/benchmark upgrade` with `opening` at 20,000/s: upgrade, rollback, upgrade and finalization, with the load generator of 3b05906e throughout. 32 cores, loopback, one run each. The sync time was not recorded.
 
-MEASURED
+| nodes | new build | refused | unknown | p50 | p99 | p99 of the worst second | checker |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3, for 70 s | 36cc4423 | 0 | 0 | 3.7 ms | 201 ms | 448 ms | passed |
 
 - `RollingUpgradeIT` passed ten runs in a row, two of them on 2 cores.
 - `UpgradeTest` passed 999 of 1,000 seeds. The other was the checker's error: it compared a follower that had yet to apply its last entry. The first guess, an unflushed write of the leader, was wrong.
