@@ -1,7 +1,10 @@
 package dev.tenure.core.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.core.run.CacheMissException;
+import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Header;
 import dev.tenure.core.unit.Unit;
@@ -17,6 +20,20 @@ class SnapshotCacheTest {
   private static final ContextKey CONTEXT = new ContextKey(1_000, "a");
   private static final int KEY_COUNT = 250;
   private static final byte[] UNKNOWN = {-1};
+
+  @Test
+  void readsNoOtherStoreOfItsNode() {
+    UnitStore ownStore = new UnitStore();
+    NodeState node = new NodeState(2, false, Long.MAX_VALUE);
+    node.setLedStore(0, ownStore);
+    node.setLedStore(1, new UnitStore());
+    PlanningView base = new PlanningView(node, 0);
+    CutView view = new CutView(base, ownStore, null, _ -> false, new SnapshotCache(), false);
+
+    assertThat(base.readUnit(1, CONTEXT, UnitKeys.HEADER)).isNull();
+    assertThatThrownBy(() -> view.readUnit(1, CONTEXT, UnitKeys.HEADER))
+        .isInstanceOf(CacheMissException.class);
+  }
 
   /** The units are those with an even key. The model is the set of fetched keys. */
   @Test
