@@ -511,6 +511,19 @@ class ClientProtocolTest {
   }
 
   @Test
+  void refusalOfALateCopyOfAnAnsweredReadThrottlesNothing() {
+    submitEvent();
+    cluster.replyLogged(0, Reply.Status.COMMITTED);
+    cluster.refuseRequest(0, RefusalCause.MEMORY.createRefusal("overloaded: result not kept"));
+
+    for (int count = 0; count < 100; count++) {
+      submitEvent();
+    }
+
+    assertThat(cluster.sent).hasSize(101);
+  }
+
+  @Test
   void refusingShardGetsNoRequestsForWhatItExecutedLongAgo() {
     for (int index = 0; index < 200; index++) {
       submitEvent();

@@ -317,8 +317,11 @@ final class ShardClient {
 
   private void handleOutcome(Reply reply, Completion.Status status, long nowNs) {
     Refusal refusal = status == Completion.Status.REFUSED ? Refusal.decode(reply.body()) : null;
-    limiter.recordOutcome(refusal, nowNs);
     PendingRequest request = index.findRequest(reply.id());
+    // A late copy of an answered read is refused if its result was not kept. That is no overload.
+    if (request != null || refusal == null || refusal.cause() != RefusalCause.MEMORY) {
+      limiter.recordOutcome(refusal, nowNs);
+    }
     if (request == null) {
       return;
     }
