@@ -133,6 +133,21 @@ class CpuOverloadTest {
   }
 
   @Nested
+  @TenureTest(
+      value = CounterGroup.class,
+      nodeCount = 8,
+      placement = PlacementPolicy.SCATTER,
+      disabledFeatures = "shares")
+  class WithBalancerAndUnsplitCounter {
+    /** The relieved node handles one message for each event. */
+    @Test
+    void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
+      assertThreefoldLoadKeepsGoodput(
+          ONE_PHASE_CAPACITY, WithBalancer.MESSAGES_PER_SECOND, /* expectedHandoverCount= */ 1);
+    }
+  }
+
+  @Nested
   @TenureTest(value = CounterGroup.class, nodeCount = 8, placement = PlacementPolicy.SCATTER)
   class WithBalancerAndOnePhaseCommits {
     /** The counter is split, after which only the offered load bounds the goodput. */
