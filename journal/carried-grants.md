@@ -19,7 +19,7 @@ The figures are p99 at 20,000 requests/s, from a throwaway prototype without fai
 | **The sender logs its grant first, and sends it along.** Chosen | 43 ms | 18 to 23 ms |
 | The same, but hand down only after a conflict, without marks | | 339 ms |
 
-docs/protocol.md has the recovery rules. They come from an exhaustive model of two shards with duplicates and leader changes. These choices were made beyond the prototype:
+The recovery rules are [below](#the-recovery-rules). They come from an exhaustive model of two shards with duplicates and leader changes. These choices were made beyond the prototype:
 - **The sender never waits for its grant.** If its part is not free, the request goes without one. Grants are then sent in the order of their numbers, so one watermark for each sender suffices, and a carry needs no rule for gates or ranks.
 - **A declined grant does not decline the event,** which runs and prepares as before.
 - **The sender learns the anchor's term from its prepares.** The first hand-down of a term has no grant.
@@ -61,3 +61,14 @@ The last 1,200 ran after the last change to the rule on stale first plans. `Cont
 Each of ten mutations fails a scripted test. Without the fence of `recover`, `LostCarriedGrantTest` gets a sale without a receipt. Two mutations survived at first:
 - Without the watermark of an inquiry, the event committed on the anchor alone, and a resent hand-down then ran it again. The sender's state looked right; only the anchor's counter showed it.
 - A whole context with holder records is normally stopped by the recall of its header's copy. The test had to recall that copy first.
+
+## The recovery rules
+
+| rule | what it prevents |
+| --- | --- |
+| The sender names the attempt: the anchor's shard and term, its own shard and term, and a sequence number. Only the leader of that term adopts it | Two leaders deciding on one grant |
+| That leader adopts only a higher number than it has received or been asked about | A commit on a grant that was released, after a duplicate or an inquiry |
+| A declined grant is answered like an inquiry, and the event runs without it | A release that overtakes the commit |
+| The attempt exists from receipt, also while its event is queued | An inquiry that aborts a queued event's grant |
+| The sender never releases a grant that it has sent, even at the deadline | Half a commit |
+| `recover` raises the numbers past the lost generation before it lists the attempts | An unreported commit on a grant that was lost |
