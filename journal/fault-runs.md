@@ -1,7 +1,7 @@
 # Fault runs of earlier commits
 
-The manual carried these tables, each from another commit, and a reader could not tell which described the product. It now keeps a summary and the
-commands ([fault injection](../docs/faults.md)), which also explain the columns. The runs are recorded here as they were reported.
+The manual carried these tables, each from another commit, and a reader could not tell which described the product. It now only
+[explains the tools and the columns](../docs/faults.md). The runs are recorded here as they were reported.
 
 ## Results on one machine
 
@@ -138,3 +138,54 @@ About half of them run 2 or 3 loops in each node. They took these recovery paths
 | Early refusals without a majority | `client.refused_without_majority` | 479,548 |
 | Unknown outcomes that resolved to committed | `history.unknown_then_committed` | 11,300 |
 | Unknown outcomes that resolved to refused | `history.unknown_then_refused` | 38,886 |
+
+## Limits under load, as observed on earlier commits
+
+The manual gave these with their figures. They were not measured again after the work on [bursts](bursts-during-compilation.md) and on [spreading](spreading-under-overload.md).
+
+- Under `scatter`, a quota that reaches its limit refuses some requests as overloaded at 20,000 requests/s.
+- A step to 50,000 requests/s on new JVMs, or a new contended unit at 20,000/s, can cause refusals for 4 to 5 s.
+- A rolling restart on a saturated machine causes latencies of seconds, and refusals, while new JVMs warm up.
+- A new cluster that gets full load without spare CPU refuses requests for its first seconds.
+
+## Commands of the full-size runs
+
+
+These need 32 cores. `opening/` is a workload whose trace outlasts the faults; the command fails if it
+does not. Name the hot department in `Quota/d0`; with `bin/registration generate` it is `d0`. Add
+`--node-option placement=scatter` for the other placement.
+
+```
+bin/registration generate --rate 20000 --seconds 480 opening
+
+# Every fault but overload, at 20,000 requests/s on 40 nodes.
+bin/tenure chaos --output data/table --nodes 40 --workload registration --input opening \
+  --node-option failure-timeout-seconds=30 --scripted --faults "\
+pause@Quota/d0,pause@University/gullwing,pause@metadata,pause-holder,kill@Quota/d0,\
+partition,partition-inbound,partition-outbound,partition-peers,flap,disk-stall,disk-full,sync-failure,\
+empty-disk,old-disk,corrupt-log,torn-log,defective-code,blocked-code,clock-jump,malformed-frames,\
+empty-disk-in-partition,shard-majority,metadata-majority,node-loss,power-loss"
+
+# Three times a sustained rate of 45,000/s. The generator's heap must hold the backlog.
+REGISTRATION_JAVA_OPTIONS="-Xms4g -Xmn2g -XX:+AlwaysPreTouch" \
+  scripts/benchmark overload opening --factor 6.75 -R=--retries=3 -R=--clients=3
+
+# The overload fault. Set RATE to three times the sustained rate, less the workload's own 20,000/s.
+bin/tenure chaos --output data/overload --nodes 40 --workload registration --rate 20000 --seconds 60 \
+  --scripted --faults overload --fault-ms 15000 --overload-rate "$RATE"
+
+# 200 nodes for 10 minutes under random faults.
+bin/registration generate --students 40000 --rate 2000 --seconds 600 small
+TENURE_JVM_PROFILE=compact bin/tenure chaos --output data/large --nodes 200 --seconds 600 \
+  --workload registration --input small --node-option failure-timeout-seconds=30 \
+  --jvm-option=-XX:{ThreadPriorityPolicy=1,JavaPriority5_To_OSPriority=10,CompilerThreadPriority=10,VMThreadPriority=10}
+
+# 40 nodes for 30 minutes. See resources.csv.
+REGISTRATION_JAVA_OPTIONS=-Xmx16g bin/tenure chaos --output data/long --nodes 40 --seconds 1800 \
+  --workload registration --rate 20000 --faults pause,partition,flap,disk-stall,clock-jump
+```
+
+The last run has no fault that restarts a node, because a restart would hide a leak.
+
+A row of `faults.txt` covers the requests that were in flight between the start of the fault and half an interval after the cluster was healthy again.
+For the unaffected p99, contexts are located before the load starts, so later moves and ownership changes are not followed. Planned handovers count as other elections.
