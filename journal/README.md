@@ -392,7 +392,7 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Changing a constant changed the values that were stored from it](bugs/changed-constant-changes-stored-values.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
-- [Contention gets requests refused on idle nodes (open)](bugs/contention-refuses-unrelated-requests.md)
+- [Contention gets requests refused on idle nodes](bugs/contention-refuses-unrelated-requests.md) (superseded)
 - [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md) (superseded)
 - [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
 - [Contexts that became equal made a stored hash set unreadable](bugs/equal-contexts-make-a-hash-set-unreadable.md)

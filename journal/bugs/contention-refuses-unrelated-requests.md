@@ -1,4 +1,6 @@
-# Contention gets requests refused on idle nodes (open)
+# Contention gets requests refused on idle nodes
+
+Fixed, and superseded by [gathering](../gathering.md). `ContentionRefusalsTest` now passes.
 
 **Found by** a reviewer, in a marketplace with several hot sellers in each event, and by the benchmark of a full quota under `scatter`.
 

@@ -1,4 +1,4 @@
-# A loop over 16 keys threw after a `put` in its last iteration (open)
+# A loop over 16 keys threw after a `put` in its last iteration
 
 Fixed, and superseded by [the comparison with the JDK](../collections-against-the-jdk.md).
 

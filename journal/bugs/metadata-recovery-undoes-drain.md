@@ -1,4 +1,4 @@
-# A recovery of the metadata group undoes a finished drain (open)
+# A recovery of the metadata group undoes a finished drain
 
 Fixed, and superseded by [a final drain](../final-drain.md).
 

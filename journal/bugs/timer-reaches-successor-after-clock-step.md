@@ -1,4 +1,4 @@
-# After the clocks are set back, a timer reaches its target's successor (partly open)
+# After the clocks are set back, a timer reaches its target's successor
 
 Superseded by [A sender always reads its recipients' headers](../recipients-by-incarnation.md).
 
