@@ -10,6 +10,10 @@ import java.lang.annotation.Target;
  * Lets {@link Tenure#findContexts} and clients find contexts by this field, which is a {@code
  * String}, a {@code UUID}, an {@code int} or a {@code long}, boxed or not. The event that changes
  * the field changes the index. A null value is not indexed.
+ *
+ * <p>A look-up compares exactly. A change needs the shards of the old and the new value. Uniqueness
+ * is checked when the event ends, so two contexts can swap their values. A deployment erases a
+ * removed index, and rebuilds one that becomes unique or whose field changes its type or class.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

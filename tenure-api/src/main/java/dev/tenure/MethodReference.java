@@ -6,6 +6,10 @@ import java.io.Serializable;
  * A reference to a public method or constructor of a context class, such as {@code Course::enroll}
  * or {@code Course::new}. It names the method and lets the compiler check the arguments. Tenure
  * never invokes it, so a lambda expression is refused.
+ *
+ * <p>If the compiler reports that a call is ambiguous, the method is overloaded or its class is
+ * generic. Cast it, as in {@code (MethodReference.Procedure1<Course, String>) Course::drop}, or
+ * give the class its type arguments.
  */
 public interface MethodReference extends Serializable {
   /** A method with a result and no parameters. */

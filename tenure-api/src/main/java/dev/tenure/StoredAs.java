@@ -9,6 +9,9 @@ import java.lang.annotation.Target;
 /**
  * Keeps the stored state of a class, field, record component or enum constant that was renamed, and
  * the pending timers and the Java clients of a method that was renamed.
+ *
+ * <p>Keep its value unchanged through later renames. The {@link Id} field can be renamed without
+ * it.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

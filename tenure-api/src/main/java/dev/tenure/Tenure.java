@@ -39,6 +39,9 @@ public final class Tenure {
    * Deletes {@code context} and its state, and ends the timers addressed to it. Its members lose an
    * owner and continue to exist. {@link #findContext} is empty for it at once, but its id is free
    * only for later events.
+   *
+   * <p>The deletion takes effect when the event ends, and every owner must have dropped the context
+   * by then. Its fields remain usable until then.
    */
   public static void deleteContext(Object context) {
     CurrentEvent.getRuntime().deleteContext(context);
@@ -89,6 +92,14 @@ public final class Tenure {
    * It is saved with the current event and takes effect exactly once, after that event commits. The
    * follow-ups from one event to one target take effect in the order sent. One that is rejected or
    * exceeds a limit has no effect, and is kept as a dead letter.
+   *
+   * <p>It is addressed to the context that has the id now. If the id is unused, it reaches the
+   * context that has it when the follow-up runs. So the current event reads whether the target and
+   * each context argument exist. The result of {@code method} is ignored.
+   *
+   * <p>A follow-up that exceeds its time limit is tried again with 9 s of CPU time for each run,
+   * and 300 s for all runs of that try, which share one {@link #getTime}. If it exceeds that on
+   * stale state, it is retried up to 15 times before it becomes a dead letter.
    */
   public static <T> void sendEvent(Ref<T> target, MethodReference.Procedure0<T> method) {
     CurrentEvent.getRuntime().sendEvent(target, method, new Object[] {});

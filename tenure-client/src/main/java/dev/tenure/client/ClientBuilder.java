@@ -59,6 +59,10 @@ public final class ClientBuilder {
   /**
    * Returns a client at once, which keeps trying to connect until it is closed.
    *
+   * <p>Until a seed has answered, a call waits for up to 6 s, and is then refused. If every seed
+   * rejects the credentials, it is refused at once. A call with an idempotency key is unknown
+   * instead, and a subscription or a listing throws.
+   *
    * @throws IllegalArgumentException if the settings are incomplete, conflicting or invalid
    * @throws UncheckedIOException if the cluster file or the credentials cannot be read
    */

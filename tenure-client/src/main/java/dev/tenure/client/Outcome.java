@@ -50,6 +50,10 @@ public sealed interface Outcome<R extends @Nullable Object> {
   /**
    * The application threw {@code exception} on a consistent state, and the event changed nothing.
    *
+   * <p>The exception has the class that was thrown, or its nearest superclass that the client has.
+   * Its message is truncated to 16,384 characters. A field that cannot be returned or decoded is
+   * null, and {@code getSuppressed()} has the reason.
+   *
    * @param shardCount as for {@link Committed}
    */
   record Rejected<R extends @Nullable Object>(Throwable exception, int shardCount)

@@ -83,6 +83,14 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   /**
    * Returns a placeholder to pass where a method takes a context. The event receives the context
    * that {@code ref} names. The placeholder has no state, so do not call its methods.
+   *
+   * <p>Its methods throw, except a plain getter of the id, {@code equals}, {@code hashCode} and
+   * {@code toString}. A field read cannot throw, so a call throws {@link IllegalArgumentException}
+   * before it is sent if the constructor of an argument reads a field of a context, or if its
+   * result declares a context class whose fields other code could read. If only an undeclared
+   * subclass is affected, the event commits, and reading its result throws {@link
+   * UnreadableResultException}. In a result, declare a context by its class, and not by an
+   * interface.
    */
   @SuppressWarnings("unchecked")
   public static <T> T asContext(Ref<T> ref) {
@@ -100,6 +108,21 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    * long as the cluster keeps its outcome, at least five minutes, a repetition from any client gets
    * its commit or rejection and runs nothing. After a refusal, it runs the event again. Use each
    * key for one method and one set of arguments.
+   *
+   * <ul>
+   *   <li>A refused call never takes effect. Unless another call with the key was pending
+   *       meanwhile, no earlier call has taken effect or ever will.
+   *   <li>After an unknown outcome, prefer a repetition to a look-up, which can be expired after
+   *       two minutes if the call never reached its shard. A look-up returns the key's commit or
+   *       rejection, also that of a later call. Otherwise it refuses every call that has ended.
+   *   <li>The retries of a client that has waited for an answer for the whole retention are
+   *       expired, and do not run.
+   *   <li>Arguments are compared by a 64-bit hash of their values as sent. The class of a
+   *       collection does not count, and the order of a set or map counts only if its declared type
+   *       is sequenced and not sorted.
+   *   <li>If a deployment has changed the result's type, a repetition is committed, and reading its
+   *       result throws {@link UnreadableResultException}.
+   * </ul>
    */
   public TenureClient withIdempotencyKey(String key) {
     if (key.isEmpty()) {
@@ -113,6 +136,9 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    * Returns a view of this client that submits an event again after a retryable refusal, and with
    * an idempotency key also after an unknown outcome. It still takes effect at most once. The last
    * retry starts within {@code timeout} of the call, and takes up to 10 seconds.
+   *
+   * <p>Each retry waits for the refusal's {@code retryAfter} or an exponential backoff, whichever
+   * is longer, and at random up to twice that. The {@code timeout} is at most 4 minutes.
    */
   public TenureClient withRetries(Duration timeout) {
     if (timeout.isNegative() || timeout.compareTo(RetryingCall.MAX_TIMEOUT) > 0) {
@@ -257,6 +283,9 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    * subscription {@code name} unless that exists, and continues at its stored position. Several
    * subscribers of one subscription share its messages.
    *
+   * <p>In a simulated cluster, {@code handler} runs inside the simulation, so it must use {@code
+   * submit} and not {@code call}. Otherwise it may block, and may call this client.
+   *
    * @param valueClass a class or interface of every value of the topic
    * @throws SubscriptionException if one of the first 16 shards is unavailable
    */
@@ -273,6 +302,9 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
   /**
    * Passes the result of {@code method}, which must not write, to {@code listener}: now, and
    * whenever it has changed. Quick changes are coalesced.
+   *
+   * <p>Equal watches of one client share their reads. During an outage, a retryable refusal is
+   * reported once, and the next result is reported even if it is unchanged.
    *
    * @throws RefusedException if the client has never reached its cluster
    */

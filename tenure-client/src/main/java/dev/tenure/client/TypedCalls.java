@@ -137,6 +137,9 @@ public abstract sealed class TypedCalls permits TenureClient {
    * Starts {@code method} on {@code target} as one event, and returns without waiting. The future
    * completes within 10 seconds, on the client's callback thread, and cannot be cancelled. Events
    * that are pending together may take effect in any order.
+   *
+   * <p>Futures complete one at a time. Up to 255 dependent stages may wait for other requests, and
+   * other stages run meanwhile.
    */
   public <T, R> CompletableFuture<Outcome<R>> submit(Ref<T> target, Function0<T, R> method) {
     return submitCall(target, method, new Object[] {});

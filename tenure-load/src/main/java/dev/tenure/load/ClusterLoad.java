@@ -12,7 +12,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The clients that run a {@link Workload} against a Tenure cluster. */
+/**
+ * The clients that run a {@link Workload} against a Tenure cluster.
+ *
+ * <pre>{@code
+ * int clientCount = OpenLoopDriver.computeSenderCount(workload);
+ * try (ClusterLoad load = ClusterLoad.connect(descriptorFile, clientCount)) {
+ *   Recording recording = load.run(
+ *       workload,
+ *       (client, index) -> client.submit(accounts.get(index % 1000), Account::deposit, 1L),
+ *       Duration.ofMinutes(5),
+ *       progressOutput);
+ *   Summary.of(recording).printTo(output);
+ * }
+ * }</pre>
+ *
+ * <p>A run starts with a dry run against stub nodes on loopback. To drive another system, pass a
+ * {@link RequestSender} to {@link OpenLoopDriver#run}.
+ */
 public final class ClusterLoad implements AutoCloseable {
   /** Submits the event that a request of the workload stands for. Thread-safe and repeatable. */
   @FunctionalInterface

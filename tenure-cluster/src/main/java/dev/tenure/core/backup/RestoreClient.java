@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Every shard is fenced before any is changed, and every shard is loaded before any serves. So
  * an interrupted run leaves each shard untouched, fenced or fully restored. A later run with the
  * same backup reloads the shards that have not served yet.
+ *
+ * <p>It adds the shards that the backup's cluster had added. A cluster with data is refused even if
+ * some of its shards were recovered empty, but a shard that was recovered from a partly loaded
+ * replica is reloaded.
  */
 public final class RestoreClient {
   private static final int BATCH_BYTES = 256 << 10;

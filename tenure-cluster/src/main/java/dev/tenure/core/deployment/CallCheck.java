@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Compares each earlier version of each method with the new version directly, since a client or a
  * timer can be several deployments old. A call that would change its meaning is rejected when it
  * arrives. The deployment is refused only if a pending follow-up event could be such a call.
+ *
+ * <p>A Java client sends a fingerprint of its types for the arguments and the result. Its call is
+ * rejected if those types were never deployed. After parameters have changed their positions, a
+ * client whose class files lack parameter names is rejected too.
  */
 final class CallCheck {
   private final SchemaDescriptor next;

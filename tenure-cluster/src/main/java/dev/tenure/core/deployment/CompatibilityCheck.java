@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * results, or would silently misread them. It compares declarations and never looks at the state,
  * so the operator can override a removal, by <em>dropping</em> the name, where nothing of value is
  * stored.
+ *
+ * <p>A record or plain object keeps the values of its removed fields when it is changed or moved. A
+ * collection that is one unit and holds a dropped enum constant or subtype can only be replaced. A
+ * field can still hold an instance of a dropped context class, and an event that reads it is
+ * rejected. Dropping a subtype that can hold contexts removes the ownership edges of its instances.
+ * Once a dropped context class or field is erased, its name can normally be used again.
  */
 final class CompatibilityCheck {
   private final SchemaDescriptor previous;

@@ -6,7 +6,13 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Decides whether the values of one declared type can be read as another. */
+/**
+ * Decides whether the values of one declared type can be read as another.
+ *
+ * <p>Widening is not readable in a type argument of a context class or of a class with subtypes,
+ * for a {@code float} that may be part of a key, or for a {@code Queue} of an application that has
+ * used {@code PriorityQueue}.
+ */
 final class TypeCompatibility {
   private static final Set<String> FLOAT_NAMES =
       Set.of(float.class.getName(), Float.class.getName());

@@ -22,6 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the annotations of Jackson 2 and 3 by which a class hides or renames its fields. Any
  * other that could do so is an {@link IllegalArgumentException}, so none is ignored.
+ *
+ * <p>An annotation is on the field, or on a getter, setter or constructor parameter of the field's
+ * name. {@code JsonIgnore} omits a field from results, and an argument must omit it. {@code
+ * JsonProperty} renames it, and has {@code required} and {@code access}; it is refused on an enum
+ * constant or a computed property. {@code JsonIgnoreProperties} hides the named fields, and its
+ * {@code ignoreUnknown} lets an argument have unknown members. Descriptions have no effect, and the
+ * annotations of a context class are not checked.
  */
 public final class JacksonAnnotations {
   /** Matches a class name or a descriptor. */

@@ -18,7 +18,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Turns the names in a path and the JSON in a body into an {@link Invocation}. */
+/**
+ * Turns the names in a path and the JSON in a body into an {@link Invocation}.
+ *
+ * <p>A class is named by its simple or qualified name, and type variables are resolved against it.
+ * The event is rejected if the context has another class, for which the parameter types differ. Of
+ * several overloads, one whose objects are complete is preferred.
+ *
+ * <p>An object's {@code "@type"} is a simple class name, or a binary one if that is ambiguous. The
+ * event calls a constructor whose parameters match fields, by name or else by type, and sets the
+ * other fields by their setters or by assignment. Those must be as accessible as their class. A
+ * field that the class computes must equal the input, if the input has it.
+ */
 public final class JsonInvocations {
   private record EncodedCall(
       MethodModel method, List<ValueType> types, byte[] arguments, boolean hasOmittedMembers) {}

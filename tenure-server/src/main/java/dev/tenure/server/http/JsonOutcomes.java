@@ -19,7 +19,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the outcome of one request's event into an HTTP response. */
+/**
+ * Turns the outcome of one request's event into an HTTP response.
+ *
+ * <p>A value is replaced by a {@code decoding_error} if it exceeds a limit, no longer fits the
+ * deployed classes, or belongs to a Java client's request. That also happens if the node cannot
+ * confirm the deployed version in time, and a repetition then gets the value. In a result, a
+ * context has the name of its topmost context class.
+ */
 final class JsonOutcomes {
   static final String NO_ROOM_REASON =
       "overloaded: this node has too many large results that clients have yet to read";

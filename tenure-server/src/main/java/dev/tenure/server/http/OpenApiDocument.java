@@ -20,6 +20,11 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Describes an application's routes in OpenAPI 3.1. The resource {@code openapi.json} has the part
  * that is the same for all applications, and the templates of their operations.
+ *
+ * <p>A class has one schema as a result, and one with the suffix {@code Input} as an argument. The
+ * document has one form of each value: arguments by name, and numbers as numbers. It omits the
+ * classes of messages, {@code longs=string}, the fields of exceptions, numbers that are not finite,
+ * and maps with a null key.
  */
 final class OpenApiDocument {
   private static final JsonMapper MAPPER = new JsonMapper();

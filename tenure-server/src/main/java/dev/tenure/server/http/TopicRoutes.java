@@ -24,7 +24,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The routes of subscribers. The node keeps no state for them, so any node serves any request. */
+/**
+ * The routes of subscribers. The node keeps no state for them, so any node serves any request.
+ *
+ * <p>An acknowledgment with a {@code count} frees the remaining messages for the next poll. A
+ * missing subscription gives 404. After a 429 or a 502, the caller can repeat the request.
+ */
 final class TopicRoutes {
   private static final String PATH = "/v1/topics/{topic}/subscriptions/{name}";
   private static final int MAX_WAIT_SECONDS = 8;

@@ -17,7 +17,13 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Reads a catalog directory, and checks that its files are well-formed and consistent. */
+/**
+ * Reads a catalog directory, and checks that its files are well-formed and consistent.
+ *
+ * <p>File names may have any letter case. Numbers may be formatted, such as {@code 30.0} or a
+ * quoted {@code 1,200}. An unquoted {@code 2,200} in a quota or capacity is an error if an ignored
+ * column follows, since it may be two cells.
+ */
 public final class CatalogReader {
   private static final Pattern WHITE_SPACE = Pattern.compile("\\s+");
 

@@ -40,6 +40,10 @@ import java.util.function.Function;
 /**
  * Applies the difference between a catalog and a cluster whose import is complete. It compares with
  * the live state, so a run after an interruption applies what is left.
+ *
+ * <p>Each change is one event. It does not apply a limit below the enrollments, a removal, a
+ * changed meeting time, credit count or owner, or a change of an existing student. A catalog that
+ * shares no department with the cluster is refused.
  */
 final class CatalogUpdater {
   private static final int MAX_PENDING_COUNT = 256;

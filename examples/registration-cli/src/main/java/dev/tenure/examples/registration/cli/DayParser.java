@@ -16,6 +16,10 @@ import java.util.stream.Collectors;
  * <p>A day is a letter or an English name of any usual length. TU, TH, FR and SU are both a name
  * and two letters, so a value with one of them is read in the notation that the file's rows show. A
  * file with such a value needs a second pass, once all rows have been seen.
+ *
+ * <p>They are one day if a row has names, such as TTH, and none has the letter R, H or U for a day.
+ * Among rows that have only letters, SU is Saturday and Sunday, and TH is two days beside an H.
+ * Otherwise they are errors.
  */
 final class DayParser {
   /** What a row shows about its file. */

@@ -12,7 +12,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 
-/** Writes the state of one instant as CSV files. */
+/**
+ * Writes the state of one instant as CSV files.
+ *
+ * <p>Imported ids are written verbatim. An id that starts like a formula gets a leading apostrophe.
+ * A failure leaves an earlier export as it was.
+ */
 final class Exporter {
   static final List<String> STUDENT_COLUMNS =
       List.of("student_id", "version", "department_ids", "section_ids");
