@@ -49,6 +49,7 @@
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <netty.version>4.2.21.Final</netty.version>
     <junit.version>6.1.3</junit.version>
+    <guava.version>33.5.0-jre</guava.version>
     <selenium.version>4.38.0</selenium.version>
     <boot3.version>3.5.16</boot3.version>
     <boot4.version>4.2.0</boot4.version>

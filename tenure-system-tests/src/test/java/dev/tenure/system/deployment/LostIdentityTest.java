@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.deployment.ApplicationKeys;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.nio.file.Path;
@@ -173,6 +174,36 @@ class LostIdentityTest {
     assertThatThrownBy(() -> version.call(cluster, "areTwinsSame")).hasMessageContaining(REJECTION);
     assertThat(compileVersion(TWINS + "static final Price FREE = new Price(0);").tryDeploy(cluster))
         .contains("--drop Account.FREE");
+  }
+
+  @Test
+  void shortcutInCompareToAcceptsEqualValuesAfterAnUpgrade() {
+    assertEqualValuesCompareAfterAnUpgrade(/* isRedeployed= */ false);
+  }
+
+  @Test
+  @ExpectedFailure(message = REJECTION)
+  void shortcutInCompareToAcceptsEqualValuesAfterADeploymentAndAnUpgrade() {
+    assertEqualValuesCompareAfterAnUpgrade(/* isRedeployed= */ true);
+  }
+
+  private void assertEqualValuesCompareAfterAnUpgrade(boolean isRedeployed) {
+    String members =
+        """
+        record Price(int cents) implements Comparable<Price> {
+          public int compareTo(Price other) { if (this == other) return 0; return Integer.compare(cents, other.cents); }
+        }
+        Price first = new Price(1), second = new Price(1);
+        public int comparePrices() { return first.compareTo(second); }
+        """;
+    CompiledVersion version = compileVersion(members);
+    SimulatedCluster cluster = version.startCluster(1);
+    if (isRedeployed) {
+      compileVersion(members + "int count;").deploy(cluster);
+    }
+    downgradeFormat(cluster, LostIdentityTest::toFormatThree);
+
+    assertThat(version.call(cluster, "comparePrices")).isEqualTo(0);
   }
 
   /** Without constants, format 3 lacks only the final count of classes with lost identity. */

@@ -9,8 +9,10 @@ import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.system.backup.SimulatedBackups;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.Packet;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.io.IOException;
@@ -131,6 +133,44 @@ class UnrecoveredMemberTest {
     assertThatThrownBy(deleteCard(version, cluster)::getOrThrow)
         .isInstanceOf(OwnershipException.class);
     assertThat(cluster.getCounters().getOrDefault("admission.hand_downs", 0L)).isZero();
+  }
+
+  @Test
+  void deletionOfASmallMemberChecksAnOwnerThatExceedsTheCache(@TempDir Path directory) {
+    assertRejectionByALargeOwner(directory, 1_000);
+  }
+
+  @Test
+  @ExpectedFailure(message = "has no memory for more state of other shards")
+  void deletionOfALargeMemberChecksAnOwnerThatExceedsTheCache(@TempDir Path directory) {
+    assertRejectionByALargeOwner(directory, 1_100_000);
+  }
+
+  /** The owner has 10 MB, and the member's nodes can cache 6 MiB of other shards' state. */
+  private static void assertRejectionByALargeOwner(Path directory, int memberBytes) {
+    String members =
+        """
+        final List<Object> entries = new ArrayList<>();
+        public int addCard(String cardId) { while (entries.size() < 100) { entries.add(new byte[100_000]); } entries.add(new Card(cardId)); return 0; }
+        """;
+    String card =
+        CARD.replace(
+            "Card(String id) {",
+            "final byte[] image = new byte[%d]; Card(String id) {".formatted(memberBytes));
+    CompiledVersion version = new CompiledVersion(directory, "", members, card);
+    SimulatedCluster cluster = startCluster(version);
+    callAccount(version, cluster, "addCard, " + CARD_ID_LITERAL);
+    ForcedRecoveries.recoverWithout(cluster, 1, /* isSurvivorEmpty= */ false, () -> {});
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.getReplicaStatus(0) != null) {
+        node.setHeapBytes(24 << 20);
+        node.restart();
+      }
+    }
+    cluster.runUntilSettled();
+
+    assertThatThrownBy(deleteCard(version, cluster)::getOrThrow)
+        .isInstanceOf(OwnershipException.class);
   }
 
   private static SimulatedCluster checkRejectionAfterRestore(Path directory, boolean isRecovered)

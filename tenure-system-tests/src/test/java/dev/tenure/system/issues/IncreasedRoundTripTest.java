@@ -35,6 +35,12 @@ class IncreasedRoundTripTest {
   }
 
   @Test
+  @ExpectedFailure(message = "this client submits more requests than shard")
+  void requestsCommitAfterTheRoundTripRisesTo2500Ms(SimulatedCluster cluster) {
+    assertRequestsCommit(cluster, Duration.ofMillis(2_500));
+  }
+
+  @Test
   void requestsCommitAfterTheRoundTripRisesTo1500Ms(SimulatedCluster cluster) {
     assertRequestsCommit(cluster, Duration.ofMillis(1_500));
   }
