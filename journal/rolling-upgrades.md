@@ -27,9 +27,9 @@ A graceful stop already handed over its leaders. One gap remained: the stopping 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 3, for 70 s | 36cc4423 | 0 | 0 | 3.7 ms | 201 ms | 448 ms | passed |
 
-- `RollingUpgradeIT` passed ten runs in a row, two of them on 2 cores.
+- `RollingUpgradeIT` passed ten runs in a row, two of them on 2 cores, and ten more at 6063c41c.
 - `UpgradeTest` passed 999 of 1,000 seeds. The other was the checker's error: it compared a follower that had yet to apply its last entry. The first guess, an unflushed write of the leader, was wrong.
-- Four nodes that changed their build at every restart passed 23 faults of `tenure chaos`, with empty and old disks and power losses.
+- Four nodes that changed their build at every restart passed 23 faults of `tenure chaos` at 0f5dba3f and 12 at 6063c41c, with empty and old disks and power losses.
 
 ## What stands in the way
 - A restarted node is a busy follower at once, so its warm-up never runs, and it compiles the leader's code when it gets shards. A burst of them at the next node's stop causes the slow seconds above.
