@@ -26,6 +26,9 @@ The livelock was found afterwards and was in that build, so it may be the real c
 **The target is missed.** An audit can still wait for the election, one timeout and 0.6 s of backoff, and the convoy remains.
 Next: a writer that yields at a gate asks again only once that gate has opened, which ends both the livelock and the count. Then try the second row again.
 
+**No small test shows it.** With 300 members, 1,000 to 4,000 writes and 40 large reads a second, a simulated power loss cost the reads at most 0.75 s. They exceeded 1 s only with a one-way latency of up to 8 ms or more,
+and somewhat above that they did so without a fault too. A test in that narrow range would not isolate the failover.
+
 ## Other figures
 
 - Three nodes of ten loops, `opening`, the busiest node paused for 5 s, at 36cc4423: at 65,000/s nothing was refused, the slowest request took 891 ms, and 180 ms at the node's return.

@@ -11,4 +11,4 @@ It is a regression: the client refused none before it had a [request window](sta
 That fixed this bug, and was undone because it [left outcomes unknown](saturated-uplink-leaves-outcomes-unknown.md). Trusting one answer did so in `StarvedNodesTest` too.
 Delaying only `Channel.CLIENT` does not reproduce it, because leader queries measure the lag.
 
-**Test.** `IncreasedRoundTripTest`, expected to fail at 700 ms. It passes at 200 ms.
+**Test.** `IncreasedRoundTripTest` passes up to 1.5 s, and is expected to fail at 2.5 s.

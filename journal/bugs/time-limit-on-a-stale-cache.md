@@ -19,4 +19,4 @@ And that the first test showed the bug. It still failed after the fix, because c
 
 **Rejected.** Evicting the cached contexts and retrying until a run has fetched all that it read. Other events refill the cache, so an endless follow-up might never become a dead letter.
 
-**Test.** `StaleTimeLimitTest`.
+**Tests.** `StaleTimeLimitTest`. `RepeatedOverrunTest` is expected to fail at the sixteenth run.
