@@ -1,225 +1,305 @@
 # Journal
 
-One file for each key design decision: the problem, the options with their numbers, and what failed.
-An entry that is marked as superseded names its successor.
+One file for each key design decision: the problem, the options with their numbers, and what failed. The [manual](../docs) describes today's product, and an entry describes the commits of its time.
+
+Entries are grouped by topic, and mostly in the order in which they build on each other. Where a later entry has replaced a decision, the index says which part is **superseded**, and by which entry.
+A new entry goes into its group, and marks those that it supersedes.
+
+## Start here
+
+- [Open work](open-work.md)
+- [The baseline, and the distance from it](baseline.md)
+- [What each optimization gains](admission-and-commit.md)
+- [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
+- [Where the time goes on separate machines](where-the-time-goes.md)
+
+## The commit protocol
 
 - [Conflicts per unit, acquisition per context](access-per-context.md)
-- [What each optimization gains](admission-and-commit.md)
-- [A consistent cut for backups](backup-cut.md)
-- [Balancing by a potential function](balancing.md)
-- [The baseline, and the distance from it](baseline.md)
-- [Benchmark design](benchmark-design.md)
-- [Measuring the worst second, and what causes it](honest-measurement.md)
-- [Tarantool as a peer, and equal treatment of the peers](peers.md)
-- [Importing 400,000 shared students](catalog-import.md)
-- [Rewriting and validating application classes](class-rewriting.md)
-- [When the client sends, resends and gives up](client-failure-detection.md)
-- [Which cluster, which node, which history](cluster-identity.md)
-- [The cluster map is a goal, and the controller polls](cluster-map-as-a-goal.md)
-- [A review of the whole code base](code-review.md)
-- [Removing each safety rule of the commit layer](commit-safety-tests.md)
-- [Congested windows, and the deadline on starved nodes](congested-windows.md)
-- [MicroRaft or our own Raft](consensus-library.md)
-- [The onset of contention, and backlogs after an outage](contention-backlogs.md)
-- [CPU per event in the main job](cpu-per-event.md)
-- [Long steps on a loop, and garbage per event](loop-steps-and-garbage.md)
-- [Damage is not a torn tail](damaged-files.md) (partly superseded)
-- [Changing the application on a running cluster](deployment.md)
-- [Wrong answers at the edges: JSON, ids, placeholders and futures](edge-conversions.md)
-- [Inferring escrow from bytecode](escrow-inference.md)
-- [The time of an event](event-time.md)
-- [Examples and tutorial](examples-and-tutorial.md)
-- [Fast failover and idle cost](failure-detection.md)
-- [Fault injection on real processes](fault-injection.md)
-- [Tests that give one verdict on any machine](deterministic-tests.md)
-- [The cost of each feature](feature-costs.md)
-- [Follow-ups: order, recipients and scheduling](follow-ups.md) (partly superseded)
-- [Hostile traffic: collapses in the protocol](hostile-traffic.md)
-- [The HTTP endpoint](http-endpoint.md)
-- [Truthful answers for idempotency keys](idempotency-keys.md) (partly superseded)
-- [An independent check of the promises](independent-check.md)
-- [An independent trial of format 5](format-5-trial.md)
-- [JVM options of a node](jvm-options.md)
-- [Warm code before the first request](warm-up.md)
-- [Large plans in slices](large-plans-in-slices.md)
-- [Maintaining levels and dominators](levels-and-dominators.md)
-- [A load generator that does not measure itself](load-generator.md)
-- [Spreading a hot shard](load-spreading.md)
-- [Spreading under overload](spreading-under-overload.md)
-- [The cost of log syncs](log-syncs.md)
-- [Bounding a node's memory](memory-limits.md)
-- [Overload was still metastable](metastable-overload.md)
-- [Monitoring without a cost per event](monitoring.md)
-- [An application from the docs alone](new-user.md)
-- [A replica that may have forgotten what it acknowledged](old-disk-rule.md)
-- [Measuring on one machine](one-machine-figures.md)
-- [The first 40-node runs collapsed](overload-control.md)
-- [Where ownership edges are stored, and what a path costs](ownership-edges.md)
-- [Committing in one replication round](parallel-commit.md)
-- [Warming the caches of an idle cluster](cache-warming.md)
-- [Commit notices wait for a piggyback](commit-notices.md)
-- [Locking, validating and logging a plan in its bytes](plan-as-bytes.md)
-- [The cost of planning an event](planning-cost.md)
-- [Which test notices each missing safety rule](replication-safety-tests.md)
-- [Rolling restarts under load](rolling-restart.md)
-- [Rolling upgrades](rolling-upgrades.md)
-- [The roofline of the main job, and the distance to it](roofline.md)
-- [Rows in slabs](rows-in-slabs.md)
-- [Applying writes in place, and the cache in rows](apply-and-cache.md)
-- [Large values beside the event loop](large-values.md)
-- [A client that is never the limit](client-cost.md)
-- [Small events run on the event loop](runs-on-the-event-loop.md)
-- [Separate machines](separate-machines.md)
-- [A shard is a byte store with physical log entries](shard-store.md)
-- [The simulator: what it found, and what it failed to find](simulator.md)
-- [Tracked collections](tracked-collections.md)
-- [Collections that behave as in plain Java](collection-shapes.md)
-- [The transport: one buffer and one write per peer](transport.md)
 - [Validating plans by value, not by version](validation-by-value.md)
-- [The encoding of values](value-encoding.md)
-- [Slow links and slow disks](slow-links-and-disks.md)
-- [Leaders avoid degraded nodes](degraded-nodes.md)
-- [Offers that can be taken](waitlist-offers.md)
-- [The identity of stored values, and constructing them once](value-identity.md)
-- [Bounding a run's memory and library calls](run-limits.md)
-- [Library calls on the event loop, and the features timed again](library-calls.md)
-- [Deployments that were accepted, and then misread data](version-compatibility.md)
-- [The remaining silent differences of values and versions](remaining-differences.md)
-- [One result for every node's time zone rules](time-zone-rules.md)
-- [One pacing rule, and the log's I/O](pacing.md)
-- [The cost of the transport and of Raft](transport-cost.md)
-- [Log syncs through Linux AIO](log-io.md)
-- [The worst second, before and after](worst-second.md)
-- [Several event loops in a node](loops.md)
-- [Checking the rewritten data path](checking-the-data-path.md)
-- [A flat footprint, and a cheaper run](flat-footprint.md)
-- [An event's cost, against the budget](event-cost.md)
-- [A review of the tests that were changed](review-of-changed-tests.md)
-- [What the fixes cost the main job](cost-of-fixes.md)
-- [Spellings in a catalog](catalog-spellings.md)
-- [If client code could read missing state, refuse before sending](client-objects-without-state.md)
-- [Comparing every method of a tracked collection with the JDK's](collections-against-the-jdk.md)
-- [Confirming fields that return, and `transient` fields](confirmed-field-changes.md)
-- [Explain an event without slowing the others](diagnostics.md)
+- [Maintaining levels and dominators](levels-and-dominators.md)
+- [Where ownership edges are stored, and what a path costs](ownership-edges.md)
 - [One pass orders the ownership edges of earlier formats](edge-order-pass.md)
-- [Fault runs of earlier commits](fault-runs.md)
-- [A drain is final for a data directory](final-drain.md)
-- [Which members JSON has, and which ids a URL can name](json-members.md)
-- [The launcher in other environments](launcher-environments.md)
-- [A witness for the end of the log](log-end-witness.md)
-- [`==` rejects its event once a class has lost its identity](lost-identity.md)
-- [Small rules for a node's start and its connections](node-start.md)
-- [Oversized methods of stored applications: the outliner goes, the stubs stay](oversized-stored-methods.md)
-- [Only distinct, unchanged types verify the order of parameters](parameter-order-by-type.md)
-- [A purge edits bytes and builds no object](purge-edits-bytes.md)
-- [A sender always reads its recipients' headers](recipients-by-incarnation.md)
-- [Decoding never changes a component that is present](record-constructors.md)
-- [Refusal codes, and the event as a state machine](refusal-codes.md)
-- [A result keeps the JDK's comparators](result-comparators.md)
-- [What the manual leaves out](shorter-manual.md)
-- [`cluster start` never deploys](start-never-deploys.md)
-- [A replica leaves a node before that node is full](storage-aware-balancing.md)
-- [`recover` stores its report of partial events](stored-recovery-report.md)
-- [64-bit hashes for idempotency keys, and the order of a linked set](wide-key-fingerprints.md)
-- [Carried grants](carried-grants.md)
-- [One summary of a context's claims, and not one guard](claim-summaries.md)
-- [The client's limiter, and announced results](client-limiter.md)
-- [An export is a backup, read through its own application](export-from-the-backup-cut.md)
-- [Large reads run on snapshots, behind gates](large-reads-on-snapshots.md)
+- [Committing in one replication round](parallel-commit.md)
+- [A busy participant commits in one phase](one-phase-commit.md)
+- [Commit notices wait for a piggyback](commit-notices.md)
 - [Late effects](late-effects.md)
-- [A listing scans the hash shards, and takes no access](listing-by-hash-shard.md)
-- [A migration stores its pending calls](migration-pending-calls.md)
-- [One bound on running events](one-bound-on-running-events.md)
-- [Open work](open-work.md)
-- [The outcomes of a busy session are a queue](outcome-queues.md)
-- [Grants, decisions and the commit history are append-only logs](record-logs.md)
-- [A recursive deletion selects its contexts at the call](recursive-deletion.md)
-- [What is left of the store is cache misses on rows](row-misses.md)
-- [JIT speculation and a minimum tick: measured, not adopted](speculation-and-minimum-tick.md)
-- [Not validating what a run has just read](validation-by-sequence.md)
-- [Yield on demand](yield-on-demand.md)
-- [A shared context follows the owner that uses it most](affinity.md)
-- [A client for services](client-for-services.md)
-- [No step of prepare, commit and apply is a ninth of an event](commit-path-ceilings.md)
-- [Code shapes and bursts under contention](contended-code-shapes.md)
-- [A node that waits for its cores](core-waits.md)
-- [What a run costs, and why it did not halve](cost-of-a-run.md)
-- [`tenure explain` is a dry run](explain.md)
-- [An independent trial of format 6](format-6-trial.md)
-- [Gathering contended contexts at their common ancestor](gathering.md)
-- [A huge read has no read set to start from](huge-reads.md)
-- [A huge read indexes its fetched snapshots in place](fetched-snapshots-in-place.md)
-- [Loops balance their leaders themselves](leaders-by-load.md)
-- [A read of one shard has no plan](local-reads.md)
-- [The first seconds of a race](onset-of-contention.md)
-- [Packaging and alerts](packaging-and-alerts.md)
+- [Large plans in slices](large-plans-in-slices.md)
+- [The time of an event](event-time.md). **Partly superseded:** the table of recent units, by [commit-path-ceilings.md](commit-path-ceilings.md).
+- [Follow-ups: order, recipients and scheduling](follow-ups.md). **Partly superseded:** the check of recipients, by [recipients-by-incarnation.md](recipients-by-incarnation.md).
+- [A sender always reads its recipients' headers](recipients-by-incarnation.md)
 - [Published messages: storage, order and delivery](publishing.md)
-- [A refused idempotency key can be retried](refused-key-retries.md)
-- [Every automatic move has a way back](returning-moved-contexts.md)
+- [Refusal codes, and the event as a state machine](refusal-codes.md)
+
+## Contention
+
+- [Inferring escrow from bytecode](escrow-inference.md)
+- [Hostile traffic: collapses in the protocol](hostile-traffic.md). **Partly superseded:** the graces, by [yield-on-demand.md](yield-on-demand.md); colocation, by [gathering.md](gathering.md).
+- [The onset of contention, and backlogs after an outage](contention-backlogs.md). **Partly superseded:** the graces, by [yield-on-demand.md](yield-on-demand.md); colocation, by [gathering.md](gathering.md).
+- [Yield on demand](yield-on-demand.md)
+- [Carried grants](carried-grants.md)
 - [Reused runs](reused-runs.md)
-- [Fetching small collections ahead](small-collection-fetches.md)
-- [A status page that says what it does not know](status-page-truth.md)
-- [A sudden overload](sudden-overload.md)
-- [A writer at a gate gives up only what is awaited, and the reader gives way](writers-at-gates.md)
-- [One long pause does not show an overload](gates-in-a-failover.md)
-- [Measuring the work on contention and cost](measuring-contention-and-cost.md)
-- [Adding shards online](adding-shards.md)
+- [Running a handed-down event once](provisional-plans.md)
+- [The first seconds of a race](onset-of-contention.md)
+- [Code shapes and bursts under contention](contended-code-shapes.md)
+- [Gathering contended contexts at their common ancestor](gathering.md)
+- [Convoys on a gathered shard](convoys-on-a-gathered-shard.md)
 - [Counter shares](counter-shares.md)
-- [The example's site, and changed catalogs](example-site-and-changed-catalogs.md)
-- [The first seconds of a step](first-seconds.md)
-- [Hundreds of nodes on one machine](hundreds-of-nodes.md)
+
+## Reads
+
+- [A read of one shard has no plan](local-reads.md)
+- [Large reads run on snapshots, behind gates](large-reads-on-snapshots.md). **Partly superseded:** the rules for writers and the fallback, by [writers-at-gates.md](writers-at-gates.md); the first run of the largest reads, by [huge-reads.md](huge-reads.md).
+- [A writer at a gate gives up only what is awaited, and the reader gives way](writers-at-gates.md). **Partly superseded:** the backoff after a long pause, by [gates-in-a-failover.md](gates-in-a-failover.md).
+- [One long pause does not show an overload](gates-in-a-failover.md)
+- [A huge read has no read set to start from](huge-reads.md). **Partly superseded:** the result, by [fetched-snapshots-in-place.md](fetched-snapshots-in-place.md).
+- [A huge read indexes its fetched snapshots in place](fetched-snapshots-in-place.md)
+- [Warming the caches of an idle cluster](cache-warming.md)
+- [Fetching small collections ahead](small-collection-fetches.md)
 - [An index entry is an ordinary unit on its value's hash shard](indexes.md)
 - [A watch is a read that the client repeats](live-values.md)
-- [A token is signed, and its validity is replicated](named-tokens.md)
-- [A busy participant commits in one phase](one-phase-commit.md)
-- [One connection for each pair of processes, and a budget of writes](packets.md)
-- [Running a handed-down event once](provisional-plans.md)
-- [Convoys on a gathered shard](convoys-on-a-gathered-shard.md)
+
+## Overload and limits
+
+- [The first 40-node runs collapsed](overload-control.md). **Partly superseded:** the rules of the windows, by [one-bound-on-running-events.md](one-bound-on-running-events.md).
+- [Overload was still metastable](metastable-overload.md). **Partly superseded:** the rules of the windows, by [one-bound-on-running-events.md](one-bound-on-running-events.md); colocation, by [gathering.md](gathering.md).
+- [Congested windows, and the deadline on starved nodes](congested-windows.md). **Partly superseded:** the rules for congestion, by [one-bound-on-running-events.md](one-bound-on-running-events.md).
+- [One bound on running events](one-bound-on-running-events.md). **Partly superseded:** a busy loop's evictions, by [sudden-overload.md](sudden-overload.md).
+- [The client's limiter, and announced results](client-limiter.md). **Partly superseded:** "What remains", by [sudden-overload.md](sudden-overload.md).
+- [A sudden overload](sudden-overload.md)
 - [A burst queues while the compilers are busy](bursts-during-compilation.md)
-- [Validating reachable methods, not whole libraries](reachable-methods.md)
-- [A hotel application, built from the docs alone](independent-application.md)
-- [What an event still costs, and why it did not halve](what-an-event-still-costs.md)
-- [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
-- [Why cores are idle at saturation](idle-cores-at-saturation.md)
-- [Where the time goes on separate machines](where-the-time-goes.md)
+- [Bounding a node's memory](memory-limits.md)
+- [Bounding a run's memory and library calls](run-limits.md)
+- [Large values beside the event loop](large-values.md)
+
+## Replication and the log
+
+- [MicroRaft or our own Raft](consensus-library.md)
+- [Fast failover and idle cost](failure-detection.md)
+- [A replica that may have forgotten what it acknowledged](old-disk-rule.md)
+- [Damage is not a torn tail](damaged-files.md). **Partly superseded:** the choice for the last frame, by [log-end-witness.md](log-end-witness.md).
+- [A witness for the end of the log](log-end-witness.md)
+- [Slow links and slow disks](slow-links-and-disks.md)
+- [The cost of log syncs](log-syncs.md). **Partly superseded:** the pause after a sync and the verdict on direct I/O, by [pacing.md](pacing.md).
+- [Log syncs through Linux AIO](log-io.md)
+
+## The store
+
+- [A shard is a byte store with physical log entries](shard-store.md). **Partly superseded:** the layout in memory, by [rows-in-slabs.md](rows-in-slabs.md).
+- [Rows in slabs](rows-in-slabs.md). **Partly superseded:** the workers' lock, the grants and the cache, by [apply-and-cache.md](apply-and-cache.md).
+- [Applying writes in place, and the cache in rows](apply-and-cache.md). **Partly superseded:** the table of grants and decisions, by [record-logs.md](record-logs.md); the storage of recent outcomes, by [outcome-queues.md](outcome-queues.md).
+- [Grants, decisions and the commit history are append-only logs](record-logs.md)
+- [The outcomes of a busy session are a queue](outcome-queues.md)
+- [What is left of the store is cache misses on rows](row-misses.md)
 - [Ten times the data](ten-times-the-data.md)
+
+## Placement
+
+- [The cluster map is a goal, and the controller polls](cluster-map-as-a-goal.md)
+- [Which cluster, which node, which history](cluster-identity.md)
+- [Balancing by a potential function](balancing.md). **Partly superseded:** the weights of leaders, by [leaders-by-load.md](leaders-by-load.md).
+- [A replica leaves a node before that node is full](storage-aware-balancing.md)
+- [Loops balance their leaders themselves](leaders-by-load.md)
+- [Leaders avoid degraded nodes](degraded-nodes.md). **Partly superseded:** the measurement of stalls, by [core-waits.md](core-waits.md).
+- [A node that waits for its cores](core-waits.md)
+- [Spreading a hot shard](load-spreading.md). **Partly superseded:** the triggers and the pace of moves, by [spreading-under-overload.md](spreading-under-overload.md).
+- [Spreading under overload](spreading-under-overload.md)
+- [A shared context follows the owner that uses it most](affinity.md)
+- [Every automatic move has a way back](returning-moved-contexts.md)
+- [Adding shards online](adding-shards.md)
+- [A drain is final for a data directory](final-drain.md)
+- [`recover` stores its report of partial events](stored-recovery-report.md)
+
+## Loops, the network and the JVM
+
+- [Small events run on the event loop](runs-on-the-event-loop.md)
+- [Several event loops in a node](loops.md). **Partly superseded:** the connections, by [packets.md](packets.md).
+- [The transport: one buffer and one write per peer](transport.md)
+- [The cost of the transport and of Raft](transport-cost.md)
+- [One connection for each pair of processes, and a budget of writes](packets.md)
+- [One pacing rule, and the log's I/O](pacing.md). **Partly superseded:** the explanation of the tail, by [log-io.md](log-io.md).
+- [JIT speculation and a minimum tick](speculation-and-minimum-tick.md)
+- [JVM options of a node](jvm-options.md). **Partly superseded:** the verdict on a warm-up, by [warm-up.md](warm-up.md).
+- [Warm code before the first request](warm-up.md)
+- [The first seconds of a step](first-seconds.md)
+- [Hundreds of nodes on one machine](hundreds-of-nodes.md)
+
+## The cost of an event
+
+- [The cost of planning an event](planning-cost.md)
+- [CPU per event in the main job](cpu-per-event.md)
+- [The roofline of the main job, and the distance to it](roofline.md). **Partly superseded:** the profile, by [event-cost.md](event-cost.md).
+- [A flat footprint, and a cheaper run](flat-footprint.md)
+- [Locking, validating and logging a plan in its bytes](plan-as-bytes.md). **Partly superseded:** the Bloom filter, by [claim-summaries.md](claim-summaries.md).
+- [One summary of a context's claims, and not one guard](claim-summaries.md)
+- [Not validating what a run has just read](validation-by-sequence.md). **Partly superseded:** the verdict on a path for local reads, by [local-reads.md](local-reads.md).
+- [Long steps on a loop, and garbage per event](loop-steps-and-garbage.md)
+- [An event's cost, against the budget](event-cost.md)
+- [What a run costs, and why it did not halve](cost-of-a-run.md)
+- [No step of prepare, commit and apply is a ninth of an event](commit-path-ceilings.md)
+- [What an event still costs, and why it did not halve](what-an-event-still-costs.md)
+- [Why cores are idle at saturation](idle-cores-at-saturation.md)
+
+## Classes and values
+
+- [Rewriting and validating application classes](class-rewriting.md)
+- [Validating reachable methods, not whole libraries](reachable-methods.md)
+- [Library calls on the event loop](library-calls.md)
+- [One result for every node's time zone rules](time-zone-rules.md)
+- [The encoding of values](value-encoding.md)
+- [The identity of stored values, and constructing them once](value-identity.md)
+- [`==` rejects its event once a class has lost its identity](lost-identity.md)
+- [Decoding never changes a component that is present](record-constructors.md)
+- [Tracked collections](tracked-collections.md). **Partly superseded:** the refusal of linked collections, by [collection-shapes.md](collection-shapes.md).
+- [Collections that behave as in plain Java](collection-shapes.md)
+- [Comparing every method of a tracked collection with the JDK's](collections-against-the-jdk.md)
+- [A result keeps the JDK's comparators](result-comparators.md)
+- [A recursive deletion selects its contexts at the call](recursive-deletion.md)
+- [The remaining silent differences of values and versions](remaining-differences.md)
+
+## Deployments
+
+- [Changing the application on a running cluster](deployment.md)
+- [Deployments that were accepted, and then misread data](version-compatibility.md)
+- [Confirming fields that return, and `transient` fields](confirmed-field-changes.md)
+- [Only distinct, unchanged types verify the order of parameters](parameter-order-by-type.md)
+- [A purge edits bytes and builds no object](purge-edits-bytes.md)
+- [Oversized methods of stored applications: the outliner goes, the stubs stay](oversized-stored-methods.md)
+- [`cluster start` never deploys](start-never-deploys.md)
+- [A migration stores its pending calls](migration-pending-calls.md)
+
+## Clients and HTTP
+
+- [When the client sends, resends and gives up](client-failure-detection.md). **Partly superseded:** the rule for resends, by [client-limiter.md](client-limiter.md).
+- [A client that is never the limit](client-cost.md)
+- [A client for services](client-for-services.md)
+- [If client code could read missing state, refuse before sending](client-objects-without-state.md)
+- [Truthful answers for idempotency keys](idempotency-keys.md). **Partly superseded:** the hash, by [wide-key-fingerprints.md](wide-key-fingerprints.md); the finality of a refusal, by [refused-key-retries.md](refused-key-retries.md).
+- [64-bit hashes for idempotency keys, and the order of a linked set](wide-key-fingerprints.md)
+- [A refused idempotency key can be retried](refused-key-retries.md)
+- [The HTTP endpoint](http-endpoint.md)
+- [Which members JSON has, and which ids a URL can name](json-members.md)
+- [Wrong answers at the edges: JSON, ids, placeholders and futures](edge-conversions.md)
+- [A token is signed, and its validity is replicated](named-tokens.md)
+
+## Operation
+
+- [A consistent cut for backups](backup-cut.md)
+- [An export is a backup, read through its own application](export-from-the-backup-cut.md)
+- [A listing scans the hash shards, and takes no access](listing-by-hash-shard.md)
+- [Rolling restarts under load](rolling-restart.md). **Partly superseded:** the request to retain a hot shard, by [leaders-by-load.md](leaders-by-load.md).
+- [Rolling upgrades](rolling-upgrades.md)
+- [Small rules for a node's start and its connections](node-start.md)
+- [The launcher in other environments](launcher-environments.md)
+- [Monitoring without a cost per event](monitoring.md)
+- [Explain an event without slowing the others](diagnostics.md)
+- [`tenure explain` is a dry run](explain.md)
+- [A status page that says what it does not know](status-page-truth.md)
+- [Packaging and alerts](packaging-and-alerts.md)
+
+## Examples and documentation
+
+- [Examples and tutorial](examples-and-tutorial.md)
+- [Importing 400,000 shared students](catalog-import.md)
+- [Spellings in a catalog](catalog-spellings.md)
+- [Offers that can be taken](waitlist-offers.md)
+- [The example's site, and changed catalogs](example-site-and-changed-catalogs.md)
+- [An application from the docs alone](new-user.md)
+- [A hotel application, built from the docs alone](independent-application.md)
+- [What the manual leaves out](shorter-manual.md)
+
+## Tests and reviews
+
+- [The simulator: what it found, and what it failed to find](simulator.md)
+- [Fault injection on real processes](fault-injection.md)
+- [Fault runs of earlier commits](fault-runs.md)
+- [Removing each safety rule of the commit layer](commit-safety-tests.md)
+- [Which test notices each missing safety rule](replication-safety-tests.md)
+- [Tests that give one verdict on any machine](deterministic-tests.md)
+- [An independent check of the promises](independent-check.md)
+- [Checking the rewritten data path](checking-the-data-path.md)
+- [An independent trial of format 5](format-5-trial.md)
+- [An independent trial of format 6](format-6-trial.md)
+- [A review of the whole code base](code-review.md)
+- [A review of the tests that were changed](review-of-changed-tests.md)
+
+## Benchmarks
+
+- [Benchmark design](benchmark-design.md)
+- [A load generator that does not measure itself](load-generator.md)
+- [Measuring the worst second, and what causes it](honest-measurement.md)
+- [Tarantool as a peer, and equal treatment of the peers](peers.md)
+- [Measuring on one machine](one-machine-figures.md). **Partly superseded:** the figures, by [docs/performance.md](../docs/performance.md).
+- [The worst second, before and after](worst-second.md). **Partly superseded:** the figures, by [docs/performance.md](../docs/performance.md).
+- [What the fixes cost the main job](cost-of-fixes.md)
+- [The cost of each feature](feature-costs.md)
+- [Measuring the work on contention and cost](measuring-contention-and-cost.md). **Partly superseded:** the figures, by [docs/performance.md](../docs/performance.md).
+- [Separate machines](separate-machines.md). **Partly superseded:** the figures, by [docs/separate-machines.md](../docs/separate-machines.md).
 
 ## Bugs
 
-One file for each bug: who found it, its cause, the fix, its cost and its test.
+One file for each bug: who found it, its cause, the fix, its cost and its test. The README's [known issues](../README.md#known-issues) are the current list of what remains.
 
-- [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
-- [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
-- [`--survivor` cannot choose among equally recent replicas](bugs/survivor-among-equal-replicas.md)
-- [`==` of a stored list was silently false before any call of `equals`](bugs/unrelated-equals-exempts-a-comparison.md)
-- [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
-- [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
-- [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
-- [`cluster start` founded a second cluster after a drain](bugs/drained-founders-found-second-cluster.md)
-- [`cluster start` kills the nodes that `recover` needs](bugs/cluster-start-kills-nodes-before-recovery.md)
-- [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
-- [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
-- [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
-- [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
-- [`deploy` did not check a constant of a box class](bugs/box-constants-are-not-checked.md) (partly superseded)
-- [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
-- [`deploy` missed the keys of a set that was declared as `Object`](bugs/keys-of-set-declared-as-object.md)
-- [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
-- [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
-- [`joinWaitlist` slowed with the length of the queue while the quota was exhausted](bugs/waitlist-offers-and-revokes-every-seat.md)
-- [`move context` of a large, busy context missed its deadline](bugs/busy-context-does-not-move.md)
-- [`recover` empties a shard whose survivor pauses](bugs/recover-prefers-empty-replica.md)
-- [`recover` empties the other replicas before the survivor leads](bugs/recover-empties-replicas-too-early.md)
-- [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
-- [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
-- [`recover` lists intact events as partial](bugs/intact-events-listed-as-partial.md) (partly superseded)
-- [`recover` omits a participant that lost an event together with its coordinator](bugs/participant-that-loses-an-event-with-its-coordinator.md)
-- [`removeAll` of a tracked sorted set threw for a list with null](bugs/sorted-remove-all-with-null.md)
-- [`removeIf` of a tracked `LinkedList` removed elements that Java keeps](bugs/linked-list-remove-if-reads-list.md)
-- [`restore` and `recover` each demand the other](bugs/restore-and-recover-block-each-other.md)
-- [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
-- [A `deploy` that outlives a recovery records a lost purge as finished](bugs/deployment-outlives-recovery.md)
-- [A `LinkedList` that 0.1.0 stored iterated like an `ArrayDeque`](bugs/released-linked-list-iterates-as-array-deque.md)
+### Open, or partly open
+
+- [A method with thousands of null tests or comparisons no longer loads (open)](bugs/long-method-no-longer-loads.md)
+- [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
+- [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
+- [After a plain restore, deleting a member of a large owner was `overloaded`](bugs/deletion-is-overloaded-after-restore.md)
+
+### Superseded
+
+A later design replaced the fix, or a part of it.
+
+- [A follow-up's repeated run becomes a dead letter within its time limit](bugs/repeated-long-run-becomes-dead-letter.md). **Partly superseded** by [bugs/long-follow-up-misses-in-every-try.md](bugs/long-follow-up-misses-in-every-try.md).
+- [A catalog with a weekend section was refused](bugs/weekend-section-is-refused.md). **Partly superseded** by [catalog-spellings.md](catalog-spellings.md).
+- [Catalog rows were misread with exit 0](bugs/catalog-rows-misread.md). **Partly superseded** by [catalog-spellings.md](catalog-spellings.md).
+- [The days `TU`, `FR` and `SU` were imported as two days each](bugs/two-letter-day-is-two-days.md). **Partly superseded** by [catalog-spellings.md](catalog-spellings.md).
+- [A constructor that only validates a context is refused](bugs/validation-of-a-placeholder-is-refused.md). **Superseded** by [client-objects-without-state.md](client-objects-without-state.md).
+- [A placeholder has the wrong subclass, and its fields read as 0](bugs/placeholder-fields-and-subclass.md). **Superseded** by [client-objects-without-state.md](client-objects-without-state.md).
+- [A rejection's computed message is wrong in a Java client](bugs/computed-message-differs-in-client.md). **Superseded** by [client-objects-without-state.md](client-objects-without-state.md).
+- [A loop over 16 keys threw after a `put` in its last iteration](bugs/iterator-sees-key-after-page.md). **Superseded** by [collections-against-the-jdk.md](collections-against-the-jdk.md).
+- [`Class.isInstance` disagreed with `instanceof`](bugs/class-is-instance-sees-view.md). **Superseded** by [collections-against-the-jdk.md](collections-against-the-jdk.md).
+- [`forEach` skipped the last element of a list after a removal](bugs/list-for-each-skips-element.md). **Superseded** by [collections-against-the-jdk.md](collections-against-the-jdk.md).
+- [Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected](bugs/unassigned-field-and-partition-rejected.md). **Superseded** by [collections-against-the-jdk.md](collections-against-the-jdk.md).
+- [An ownership cycle was committed after a raise during an assignment](bugs/cycle-after-raise-during-assignment.md). **Partly superseded** by [edge-order-pass.md](edge-order-pass.md).
+- [A recovery of the metadata group undoes a finished drain](bugs/metadata-recovery-undoes-drain.md). **Superseded** by [final-drain.md](final-drain.md).
+- [Contention gets requests refused on idle nodes](bugs/contention-refuses-unrelated-requests.md). **Superseded** by [gathering.md](gathering.md).
+- [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md). **Superseded** by [gathering.md](gathering.md).
+- [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [A record constant was a copy once a deployment added the first `==`](bugs/constant-is-stored-without-its-id.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [A removed constant was read as a renumbered one](bugs/removed-constant-becomes-another.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [A renamed constant lost its identity in a later deployment](bugs/renamed-constant-loses-identity-later.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [A rollback to a version that compares strings with `==` needed no confirmation](bugs/first-comparison-of-strings.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [A stored constant became another one when a field was removed too](bugs/renumbered-constant-beside-removed-field.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [A stored constant becomes another one two deployments later](bugs/former-constant-becomes-another.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [A stored constant silently lost its identity when its content changed](bugs/changed-constant-loses-identity.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [`deploy` did not check a constant of a box class](bugs/box-constants-are-not-checked.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [Renaming a static constant made its stored values another constant](bugs/renamed-constant-becomes-another.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [Renumbering a static constant made its stored values another constant](bugs/renumbered-constant-becomes-another.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [Three changes of box and string constants need no confirmation](bugs/some-box-constants-stay-unchecked.md). **Partly superseded** by [lost-identity.md](lost-identity.md).
+- [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md). **Partly superseded** by [oversized-stored-methods.md](oversized-stored-methods.md).
+- [Swapped parameters went undetected without their names](bugs/swapped-parameters-without-names.md). **Partly superseded** by [parameter-order-by-type.md](parameter-order-by-type.md).
+- [A dropped component keeps its edges beside a removed enum constant](bugs/dropped-component-beside-removed-constant.md). **Superseded** by [purge-edits-bytes.md](purge-edits-bytes.md).
+- [A follow-up without an incarnation reaches a context that reused its target's id](bugs/follow-up-without-incarnation-reaches-successor.md). **Superseded** by [recipients-by-incarnation.md](recipients-by-incarnation.md).
+- [A sender of follow-ups waited for each unavailable shard in turn](bugs/sender-waits-for-each-silent-shard.md). **Superseded** by [recipients-by-incarnation.md](recipients-by-incarnation.md).
+- [A timer for an id whose constructor threw vanished](bugs/timer-for-failed-construction-vanishes.md). **Superseded** by [recipients-by-incarnation.md](recipients-by-incarnation.md).
+- [A valid follow-up becomes a dead letter after an unrelated deletion](bugs/follow-up-rejected-after-unrelated-deletion.md). **Superseded** by [recipients-by-incarnation.md](recipients-by-incarnation.md).
+- [After the clocks are set back, a timer reaches its target's successor](bugs/timer-reaches-successor-after-clock-step.md). **Superseded** by [recipients-by-incarnation.md](recipients-by-incarnation.md).
+- [Tombstones filled the storage of an almost empty cluster](bugs/tombstones-fill-storage.md). **Superseded** by [recipients-by-incarnation.md](recipients-by-incarnation.md).
+- [A constructor's equal copy replaces a record's component](bugs/equal-copy-replaces-record-component.md). **Superseded** by [record-constructors.md](record-constructors.md).
+- [A current client is told to update its classes](bugs/current-client-is-told-to-update.md). **Superseded** by [record-constructors.md](record-constructors.md).
+- [A Java client cannot pass a value whose constructor rejects its own output](bugs/constructor-rejects-its-own-output.md). **Superseded** by [record-constructors.md](record-constructors.md).
+- [A node ignored a changed enum field or `compareTo` that a record's constructor uses](bugs/constructor-hash-ignores-components.md). **Superseded** by [record-constructors.md](record-constructors.md).
+- [A node ignored a changed override that a record's constructor calls](bugs/constructor-hash-ignores-overrides.md). **Superseded** by [record-constructors.md](record-constructors.md).
+- [An older client whose constructor only copies is rejected](bugs/copying-constructor-counts-as-converting.md). **Superseded** by [record-constructors.md](record-constructors.md).
+- [A multi-release jar ran its base classes](bugs/multi-release-jar-runs-base-classes.md). **Partly superseded** by [start-never-deploys.md](start-never-deploys.md).
+- [A repeated `cluster start` undoes a later `deploy`](bugs/repeated-start-undoes-deployment.md). **Superseded** by [start-never-deploys.md](start-never-deploys.md).
+- [`recover` lists intact events as partial](bugs/intact-events-listed-as-partial.md). **Partly superseded** by [stored-recovery-report.md](stored-recovery-report.md).
+- [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md). **Partly superseded** by [wide-key-fingerprints.md](wide-key-fingerprints.md).
+
+### Others
+
 - [A benchmark's check passed without the events, and refusals lowered its latency](bugs/benchmark-check-misses-lost-events.md)
 - [A blocking call in a dependent stage commits and throws](bugs/blocking-call-commits-and-throws.md)
 - [A bridge partition refuses half of the events](bugs/bridge-partition.md)
@@ -233,15 +313,15 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A committed key is later called refused](bugs/committed-key-is-later-called-refused.md)
 - [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
 - [A committed keyed HTTP request is repeated as 404 or 400 after a deployment](bugs/repeated-key-gets-404.md)
-- [A committed keyed request is misreported across a deployment](bugs/keyed-request-misreported-across-deployment.md) (partly superseded)
 - [A constant in a pending timer was a copy after a deployment added `==`](bugs/timer-argument-first-compared-by-identity.md)
-- [A constant lost its identity when the class of a part gained a field](bugs/constant-part-gains-field.md) (partly superseded)
 - [A constant with a part that inherits `equals` lost its identity](bugs/constant-with-parts-without-equals.md)
 - [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
 - [A correct shortcut before `equals` rejected its event](bugs/shortcut-before-type-test-rejected.md)
+- [A course of about 2^31 credits passed the credit limit](bugs/credit-sum-overflows.md)
 - [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
 - [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
 - [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)
+- [A `deploy` that outlives a recovery records a lost purge as finished](bugs/deployment-outlives-recovery.md)
 - [A deployment over an unloadable application missed timers and constants](bugs/stubs-hide-timers-and-constants.md)
 - [A deployment that narrowed a sorted type merged tied contexts](bugs/narrowed-wrapper-loses-elements.md)
 - [A deployment turned a shared object into copies](bugs/deployment-splits-shared-object.md)
@@ -258,15 +338,13 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A final field with two values after a failover](bugs/final-field-with-two-values.md)
 - [A follow-up that reached its time limit on a stale cache became a dead letter](bugs/time-limit-on-a-stale-cache.md)
 - [A follow-up was handed away from its target, and failed there](bugs/follow-up-handed-away-from-its-target.md)
-- [A follow-up without an incarnation reaches a context that reused its target's id](bugs/follow-up-without-incarnation-reaches-successor.md) (superseded)
-- [A follow-up's repeated run becomes a dead letter within its time limit](bugs/repeated-long-run-becomes-dead-letter.md) (partly superseded)
 - [A forced recovery replaces the restored application](bugs/recovery-replaces-restored-application.md)
 - [A forced recovery revives dropped state under a new type](bugs/recovery-revives-dropped-state.md)
+- [A founder of an added shard voted with an empty log](bugs/founder-votes-with-an-empty-log.md)
 - [A freed quota seat was never offered, and a newcomer took it](bugs/revoked-offer-frees-no-quota-seat.md)
 - [A full cluster refused to delete a context that shares a member](bugs/full-cluster-refuses-deletion.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
-- [A Java client cannot pass a value whose constructor rejects its own output](bugs/constructor-rejects-its-own-output.md) (superseded)
 - [A Java client could not read a `PriorityQueue` of contexts](bugs/priority-queue-of-contexts-is-unreadable.md)
 - [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
@@ -276,6 +354,8 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A lazily initialized collection that a deployment added was never initialized](bugs/added-collection-is-never-null.md)
 - [A leader behind two relays is reported as `no majority`](bugs/unreachable-leader-called-lost-majority.md)
 - [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
+- [A limit behind the use of an unowned context refused a valid event](bugs/limit-behind-unowned-use.md)
+- [A `LinkedList` that 0.1.0 stored iterated like an `ArrayDeque`](bugs/released-linked-list-iterates-as-array-deque.md)
 - [A log segment that a large frame had extended kept its size](bugs/extended-segment-keeps-its-size.md)
 - [A long follow-up missed the cache in every try](bugs/long-follow-up-misses-in-every-try.md)
 - [A look-up accepts a browser's Basic credentials](bugs/look-up-accepts-basic-credentials.md)
@@ -285,42 +365,37 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A map was unreadable after a drop made its keys equal](bugs/dropped-key-component-makes-map-unreadable.md)
 - [A map was unreadable once a deployment removed the last `==` of its keys](bugs/removed-comparison-makes-a-map-unreadable.md)
 - [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
-- [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
 - [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
-- [A multi-release jar ran its base classes](bugs/multi-release-jar-runs-base-classes.md) (partly superseded)
 - [A newly assigned constant gets the removed field of a stored one](bugs/assigned-constant-inherits-removed-field.md)
-- [A node ignored a changed override that a record's constructor calls](bugs/constructor-hash-ignores-overrides.md) (superseded)
 - [A node is ready during a snapshot transfer](bugs/ready-during-snapshot-transfer.md)
 - [A node without a replica keeps its own jar after `restore`](bugs/restored-version-on-node-without-replica.md)
 - [A node's exit and a late answer under overload were not reproduced](bugs/overload-exits-and-late-answers.md)
 - [A pause that made follow-ups dead letters](bugs/pause-makes-follow-ups-dead-letters.md)
+- [A priority or LIFO queue in an argument became FIFO](bugs/queue-argument-becomes-fifo.md)
+- [A purge does not count the references that a record's constructor adds](bugs/purge-misses-added-references.md)
 - [A range hid its size, and a sublist stayed valid](bugs/range-size-and-stale-sublist.md)
 - [A rebooted node forms no majority while another is down](bugs/clean-restart-beside-a-dead-node.md)
 - [A rebooted replica never votes again](bugs/recovery-round-keeps-stale-replies.md)
 - [A rebuild under writes exhausts its leader's heap, or never ends](bugs/rebuild-exhausts-leader-heap.md)
-- [A record constant was a copy once a deployment added the first `==`](bugs/constant-is-stored-without-its-id.md) (partly superseded)
 - [A record of an unassigned collection was rejected as shared](bugs/unassigned-collection-in-record-rejected.md)
 - [A record with an empty `EnumSet` could not be read](bugs/empty-enum-set-unreadable.md)
 - [A record's constructor was applied twice to a client's argument](bugs/record-constructor-applied-twice.md)
 - [A recovered shard runs an earlier version of the application](bugs/recovered-shard-runs-old-version.md)
 - [A recovery of the metadata group drained healthy nodes](bugs/metadata-recovery-drains-nodes.md)
 - [A refused start of an old copy makes the current directory look old](bugs/old-copy-discredits-current-directory.md)
-- [A rejection's computed message is wrong in a Java client](bugs/computed-message-differs-in-client.md) (superseded)
 - [A relayed client had no limit on unread replies](bugs/relayed-client-backlog.md)
-- [A removed constant was read as a renumbered one](bugs/removed-constant-becomes-another.md) (partly superseded)
-- [A renamed constant lost its identity in a later deployment](bugs/renamed-constant-loses-identity-later.md) (partly superseded)
-- [A repeated `cluster start` undoes a later `deploy`](bugs/repeated-start-undoes-deployment.md) (superseded)
-- [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
+- [A repeated `cluster start` succeeded although no node served](bugs/repeated-start-ignores-running-nodes.md)
 - [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
+- [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
 - [A repetition in the last seconds of its key is looked up as refused](bugs/late-repetition-is-called-refused.md)
 - [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
 - [A replacement with fewer loops blocks shards](bugs/replacement-with-fewer-loops.md)
 - [A request that is still prepared is looked up as expired](bugs/prepared-request-is-called-expired.md)
-- [A rollback to a version that compares strings with `==` needed no confirmation](bugs/first-comparison-of-strings.md) (partly superseded)
 - [A rolling restart on a saturated machine](bugs/rolling-restart-under-saturation.md)
+- [A rotation in place was rejected for a cycle that never existed](bugs/false-cycle-in-an-early-flush.md)
 - [A second `credentials create` drops hosts and replaces keys](bugs/credentials-rerun-drops-hosts.md)
 - [A second `recover` lowers the term](bugs/second-recovery-lowers-the-term.md)
-- [A sender of follow-ups waited for each unavailable shard in turn](bugs/sender-waits-for-each-silent-shard.md) (superseded)
+- [A shard that had recovered was refused as unreachable, without a query](bugs/recovered-shard-is-refused-without-a-query.md)
 - [A shard with a reachable leader was said to have no majority](bugs/slow-shard-is-said-to-lack-a-majority.md)
 - [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
 - [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
@@ -328,11 +403,9 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A static constant of a JDK value class lost its identity](bugs/library-constant-loses-identity.md)
 - [A static constant was null](bugs/static-constant-is-null.md)
 - [A stopped cluster did not start again after a copy of it had run](bugs/copy-invalidates-original.md)
-- [A stored `Ref` key took the class of a static constant](bugs/ref-key-takes-class-of-constant.md)
 - [A stored array lost its class](bugs/array-loses-its-class.md)
-- [A stored constant became another one when a field was removed too](bugs/renumbered-constant-beside-removed-field.md) (partly superseded)
-- [A stored constant becomes another one two deployments later](bugs/former-constant-becomes-another.md) (partly superseded)
-- [A stored constant silently lost its identity when its content changed](bugs/changed-constant-loses-identity.md) (partly superseded)
+- [A stored `Ref` key took the class of a static constant](bugs/ref-key-takes-class-of-constant.md)
+- [A stored term superseded a replica that was only unreadable](bugs/term-supersedes-unreadable-state.md)
 - [A stricter record constructor made stored values unreadable](bugs/stricter-record-rejects-old-values.md)
 - [A student who had waited since 0.1.0 could not enroll in the offered seat](bugs/upgraded-waitlist-cannot-take-offer.md)
 - [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
@@ -346,16 +419,13 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [A truncated jar was deployed](bugs/truncated-jar-is-deployed.md)
 - [A typed `Ref` found a context of another class](bugs/typed-ref-finds-other-class.md)
 - [A valid follow-up became a dead letter](bugs/late-overrun-makes-a-dead-letter.md)
-- [A valid follow-up becomes a dead letter after an unrelated deletion](bugs/follow-up-rejected-after-unrelated-deletion.md) (superseded)
 - [A view of another field was unreadable after `SortedMap` became `NavigableMap`](bugs/narrowed-view-is-unreadable.md)
 - [A wiped replica counts as intact after a restart](bugs/restart-hides-an-empty-replica.md)
 - [A write erased a removed component inside a stored constant](bugs/write-erases-removed-field-of-constant-part.md)
+- [After `leaveWaitlist`, an empty course was `COURSE_FULL`](bugs/declined-seat-stays-held.md)
 - [After `recover`, contexts in a dropped subtype or component stay owned](bugs/recovery-revives-contexts-in-dropped-values.md)
 - [After `recover`, members of a dropped field or class cannot be deleted](bugs/recovery-revives-dropped-edges.md)
-- [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
-- [After a plain restore, deleting a member of a large owner was `overloaded` (partly open)](bugs/deletion-is-overloaded-after-restore.md)
-- [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
-- [An application that 0.1.0 stored did not load, and could not be replaced](bugs/stored-application-does-not-load.md) (partly superseded)
+- [An answer to an earlier process made every shard lag for ever](bugs/answer-to-an-earlier-process-stalls-a-shard.md)
 - [An application with `case null` no longer loaded](bugs/null-case-fails-verification.md)
 - [An edge that was removed in place closed a cycle](bugs/false-cycle-after-removal-in-place.md)
 - [An element of a tracked collection was not `==` to itself](bugs/element-is-not-identical-to-itself.md)
@@ -368,17 +438,19 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [An exception after a run stopped each next leader](bugs/runtime-exception-stops-each-leader.md)
 - [An exception of the JDK loses its class](bugs/jdk-exception-loses-class.md)
 - [An export during writes held a state that never existed](bugs/export-is-not-one-state.md)
+- [An export failed although nothing was written](bugs/export-fails-without-writers.md)
 - [An HTTP connection ends without its response](bugs/http-connection-ends-without-response.md)
 - [An HTTP endpoint behind a relay cannot load a deployment](bugs/schema-download-at-cut-link.md)
+- [An HTTP rejection lacked its exception after a deployment](bugs/rejection-without-its-exception.md)
 - [An idle node ran out of memory](bugs/census-of-idle-node-exhausts-heap.md)
 - [An immediate retry runs twice after its client was paused](bugs/retry-after-client-pause-runs-twice.md)
 - [An immutable list was rejected as shared](bugs/immutable-list-rejected-as-shared.md)
 - [An import into a full cluster neither ended nor reported anything](bugs/import-into-a-full-cluster.md)
 - [An import kept the limits of contexts that existed before it](bugs/import-keeps-existing-limits.md)
 - [An import that 0.1.0 left in its first phase could not resume](bugs/import-of-the-first-release-cannot-resume.md)
+- [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
 - [An older client read a renumbered constant as another one](bugs/older-client-reads-another-constant.md)
 - [An older client was rejected after a record gained a component](bugs/uncopyable-argument-of-an-older-client-is-rejected.md)
-- [An older client whose constructor only copies is rejected](bugs/copying-constructor-counts-as-converting.md) (superseded)
 - [An overload of keyed calls ends unknown](bugs/keyed-overload-ends-unknown.md)
 - [An overload of long events gave `unknown`, and blamed a step limit](bugs/worker-threads-starve-the-loops.md)
 - [An overload that fed itself](bugs/overload-that-fed-itself.md)
@@ -388,25 +460,38 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Bulk writes starved an unrelated event that read the time](bugs/bulk-writes-advance-unrelated-times.md)
 - [Bytecode of the Eclipse compiler was refused](bugs/discarded-new-expression-is-invalid-bytecode.md)
 - [Cancelled timers delayed the other overdue timers by minutes](bugs/cancelled-timers-stall-others.md)
-- [Catalog rows were misread with exit 0](bugs/catalog-rows-misread.md) (partly superseded)
+- [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
+- [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
 - [Changing a constant changed the values that were stored from it](bugs/changed-constant-changes-stored-values.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
+- [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
+- [`cluster start` founded a second cluster after a drain](bugs/drained-founders-found-second-cluster.md)
+- [`cluster start` kills the nodes that `recover` needs](bugs/cluster-start-kills-nodes-before-recovery.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
-- [Contention gets requests refused on idle nodes](bugs/contention-refuses-unrelated-requests.md) (superseded)
-- [Contexts move although `--balancer` is `false`](bugs/colocation-without-balancer.md) (superseded)
 - [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
 - [Contexts that became equal made a stored hash set unreadable](bugs/equal-contexts-make-a-hash-set-unreadable.md)
 - [Corrections and fetches above the size of a message](bugs/oversized-corrections-and-fetches.md)
 - [Ctrl-C did not end `cluster restart`](bugs/interrupted-restart-continues.md)
+- [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
+- [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
 - [Delayed heartbeats set a restarted node's time back](bugs/first-clock-reading-at-any-delay.md)
 - [Deletions that scanned past the limit of an event](bugs/deletions-that-scanned-past-the-limit.md)
+- [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
+- [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
+- [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
+- [`deploy` missed the keys of a set that was declared as `Object`](bugs/keys-of-set-declared-as-object.md)
 - [Disks smaller than the log limit stop a cluster that stores 100 KB](bugs/small-disk-stops-the-cluster.md)
+- [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
 - [Drained nodes become active after a recovery of the metadata group](bugs/drained-nodes-rejoin-after-recovery.md)
+- [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
+- [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
 - [Empty replicas revive an old membership](bugs/empty-replicas-revive-old-membership.md)
 - [Equal values had different hash codes](bugs/unstable-hash-codes.md)
 - [Events read an outdated copy after `recover`](bugs/stale-copies-after-recovery.md)
 - [Events that waited for a shard that they did not need](bugs/events-that-waited-for-unneeded-shards.md)
 - [Exclusive events at a stale or unavailable dominator](bugs/exclusive-events-at-a-stale-dominator.md)
+- [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
+- [Follow-ups of one event to one target run against the order of their due times](bugs/follow-ups-out-of-due-order.md)
 - [Follow-ups that never ended far from their targets](bugs/follow-ups-far-from-their-targets.md)
 - [General-purpose libraries do not load](bugs/bundled-libraries-are-refused.md)
 - [Grants that no leader could recover](bugs/grants-that-cannot-be-recovered.md)
@@ -416,12 +501,15 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [HTTP turns -0.0 into 0.0](bugs/http-negative-zero.md)
 - [Idle connections lock out HTTP and exhaust descriptors](bugs/idle-connections-exhaust-descriptors.md)
 - [In a full course, a `swap` took the seat of a waiting student](bugs/swap-overtakes-waitlist.md)
+- [`joinWaitlist` slowed with the length of the queue while the quota was exhausted](bugs/waitlist-offers-and-revokes-every-seat.md)
 - [Keyed HTTP requests are `unknown` while a deployment removes their method](bugs/removed-method-makes-keyed-requests-unknown.md)
 - [Large contexts that share a member exhausted the heap of several nodes](bugs/large-owners-exhaust-heap.md)
 - [Long follow-ups that wait for a silent shard block the others](bugs/stalled-long-follow-ups-block-others.md)
+- [`move context` of a large, busy context missed its deadline](bugs/busy-context-does-not-move.md)
 - [Nested collections and keys lost their rules](bugs/nested-collections-lose-their-rules.md)
 - [New local nodes got the directories of live ones](bugs/local-node-ids-reused.md)
 - [No backup of a recovered cluster could be restored](bugs/backup-after-recovery-cannot-be-restored.md)
+- [`==` of a stored list was silently false before any call of `equals`](bugs/unrelated-equals-exempts-a-comparison.md)
 - [One cut link refuses half of the events](bugs/cut-link-refuses-events.md)
 - [One field that could not be returned zeroed every field of an exception](bugs/one-field-zeroes-an-exception.md)
 - [One insertion blocks the loop of a large shard](bugs/rehash-blocks-the-loop.md)
@@ -434,11 +522,17 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Reading a sorted set dropped a member](bugs/read-drops-sorted-member.md)
 - [Reads that exhausted the heap](bugs/uncounted-reads.md)
 - [Records that hold plain objects all collided](bugs/records-of-plain-objects-collide.md)
+- [`recover` empties a shard whose survivor pauses](bugs/recover-prefers-empty-replica.md)
+- [`recover` empties the other replicas before the survivor leads](bugs/recover-empties-replicas-too-early.md)
+- [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
+- [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
+- [`recover` omits a participant that lost an event together with its coordinator](bugs/participant-that-loses-an-event-with-its-coordinator.md)
 - [Recovering the metadata group deletes a healthy shard](bugs/metadata-recovery-deletes-shard.md)
+- [`removeAll` of a tracked sorted set threw for a list with null](bugs/sorted-remove-all-with-null.md)
+- [`removeIf` of a tracked `LinkedList` removed elements that Java keeps](bugs/linked-list-remove-if-reads-list.md)
 - [Removing a field broke a stored view of it](bugs/removed-field-breaks-its-view.md)
-- [Renaming a static constant made its stored values another constant](bugs/renamed-constant-becomes-another.md) (partly superseded)
-- [Renumbering a static constant made its stored values another constant](bugs/renumbered-constant-becomes-another.md) (partly superseded)
 - [Requests and exports saw half a catalog, and a resumed import undid them](bugs/import-is-not-isolated.md)
+- [`restore` and `recover` each demand the other](bugs/restore-and-recover-block-each-other.md)
 - [Results that are kept for idempotency keys stop nodes](bugs/retained-results-stop-nodes.md)
 - [Scalar keys, strings and boxes did not keep their identity](bugs/scalar-key-loses-identity.md)
 - [Slow HTTP readers block or stop a node](bugs/slow-http-readers-stop-a-node.md)
@@ -449,8 +543,9 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [Standing copies that never expired](bugs/standing-copies-that-never-expired.md)
 - [Starved nodes depose leaders and leave outcomes unknown](bugs/starved-nodes-depose-leaders.md)
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
+- [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
+- [`--survivor` cannot choose among equally recent replicas](bugs/survivor-among-equal-replicas.md)
 - [Suspended timers drained at one a second](bugs/suspended-timers-stop-draining.md)
-- [Swapped parameters went undetected without their names](bugs/swapped-parameters-without-names.md) (partly superseded)
 - [Tens of thousands of owners of one member starved the nodes](bugs/redundant-dominator-refreshes.md)
 - [Tests that name a placement no longer compiled](bugs/placement-policy-moved-without-an-upgrade-step.md)
 - [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
@@ -458,8 +553,8 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [The check of the promises exempts promised behaviour, and has no partitions](bugs/check-exempts-promises.md)
 - [The client fails to start in Spring Boot 3.5](bugs/client-fails-with-older-netty.md)
 - [The days `MTWTF` were imported without Thursday](bugs/repeated-day-letter-drops-a-day.md)
-- [The days `TU`, `FR` and `SU` were imported as two days each](bugs/two-letter-day-is-two-days.md) (partly superseded)
 - [The first use of a currency stalled every event](bugs/first-currency-stalls-all-events.md)
+- [The forced recovery of a proposal supersedes its successor](bugs/forced-proposal-supersedes-its-successor.md)
 - [The founder of a grown local cluster served alone from an old disk](bugs/grown-local-cluster-splits.md)
 - [The holder of a reserved seat was rejected with `COURSE_FULL`](bugs/newer-offer-takes-held-seat.md)
 - [The HTTP endpoint at a cut link refuses the other end's shards](bugs/endpoint-at-cut-link.md)
@@ -472,39 +567,6 @@ One file for each bug: who found it, its cause, the fix, its cost and its test.
 - [The time went back after an assignment of an equal value](bugs/time-goes-back-after-equal-assignment.md)
 - [Three limits differ from the manual](bugs/limits-differ-from-the-manual.md)
 - [Timers with negative delays ran in the order sent](bugs/negative-delays-ignore-due-order.md)
-- [Tombstones filled the storage of an almost empty cluster](bugs/tombstones-fill-storage.md) (superseded)
 - [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
 - [Two versions of a record's constructor both deduct a discount](bugs/two-idempotent-constructors-both-apply.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)
-- [`Class.isInstance` disagreed with `instanceof`](bugs/class-is-instance-sees-view.md) (superseded)
-- [`forEach` skipped the last element of a list after a removal](bugs/list-for-each-skips-element.md) (superseded)
-- [A catalog with a weekend section was refused](bugs/weekend-section-is-refused.md) (partly superseded)
-- [A constructor that only validates a context is refused](bugs/validation-of-a-placeholder-is-refused.md) (superseded)
-- [A constructor's equal copy replaces a record's component](bugs/equal-copy-replaces-record-component.md) (superseded)
-- [A course of about 2^31 credits passed the credit limit](bugs/credit-sum-overflows.md)
-- [A current client is told to update its classes](bugs/current-client-is-told-to-update.md) (superseded)
-- [A dropped component keeps its edges beside a removed enum constant](bugs/dropped-component-beside-removed-constant.md) (superseded)
-- [A limit behind the use of an unowned context refused a valid event](bugs/limit-behind-unowned-use.md)
-- [A loop over 16 keys threw after a `put` in its last iteration](bugs/iterator-sees-key-after-page.md) (superseded)
-- [A method with thousands of null tests or comparisons no longer loads (open)](bugs/long-method-no-longer-loads.md)
-- [A node ignored a changed enum field or `compareTo` that a record's constructor uses](bugs/constructor-hash-ignores-components.md) (superseded)
-- [A placeholder has the wrong subclass, and its fields read as 0](bugs/placeholder-fields-and-subclass.md) (superseded)
-- [A priority or LIFO queue in an argument became FIFO](bugs/queue-argument-becomes-fifo.md)
-- [A purge does not count the references that a record's constructor adds](bugs/purge-misses-added-references.md)
-- [A recovery of the metadata group undoes a finished drain](bugs/metadata-recovery-undoes-drain.md) (superseded)
-- [A repeated `cluster start` succeeded although no node served](bugs/repeated-start-ignores-running-nodes.md)
-- [A rotation in place was rejected for a cycle that never existed](bugs/false-cycle-in-an-early-flush.md)
-- [A timer for an id whose constructor threw vanished](bugs/timer-for-failed-construction-vanishes.md) (superseded)
-- [After `leaveWaitlist`, an empty course was `COURSE_FULL`](bugs/declined-seat-stays-held.md)
-- [After the clocks are set back, a timer reaches its target's successor](bugs/timer-reaches-successor-after-clock-step.md) (superseded)
-- [An export failed although nothing was written](bugs/export-fails-without-writers.md)
-- [An ownership cycle was committed after a raise during an assignment](bugs/cycle-after-raise-during-assignment.md) (partly superseded)
-- [Follow-ups of one event to one target run against the order of their due times](bugs/follow-ups-out-of-due-order.md)
-- [Storing an unassigned field in a map, or the result of `partitioningBy`, is rejected](bugs/unassigned-field-and-partition-rejected.md) (superseded)
-- [Three changes of box and string constants need no confirmation](bugs/some-box-constants-stay-unchecked.md) (partly superseded)
-- [A shard that had recovered was refused as unreachable, without a query](bugs/recovered-shard-is-refused-without-a-query.md)
-- [An HTTP rejection lacked its exception after a deployment](bugs/rejection-without-its-exception.md)
-- [An answer to an earlier process made every shard lag for ever](bugs/answer-to-an-earlier-process-stalls-a-shard.md)
-- [The forced recovery of a proposal supersedes its successor](bugs/forced-proposal-supersedes-its-successor.md)
-- [A founder of an added shard voted with an empty log](bugs/founder-votes-with-an-empty-log.md)
-- [A stored term superseded a replica that was only unreadable](bugs/term-supersedes-unreadable-state.md)
