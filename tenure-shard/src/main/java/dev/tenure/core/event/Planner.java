@@ -97,7 +97,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
     this.timer = new WorkerTimer(events.leader.getEnvironment(), spec.isLongFollowUp());
     long nowUs = events.leader.getEnvironment().clock().takeEventTimeUs();
     this.timeUs =
-        spec.isFollowUp() ? Math.max(nowUs, OutboxKeys.getDueMs(spec.payload()) * 1_000) : nowUs;
+        spec.isFollowUp() ? Math.max(nowUs, OutboxKeys.getMinRunTimeUs(spec.payload())) : nowUs;
     this.randomSeed = events.leader.getEnvironment().random().nextLong();
   }
 

@@ -1,5 +1,6 @@
 package dev.tenure.testkit.time;
 
+import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
@@ -67,6 +68,20 @@ class ClockSkewTest extends RecorderScenario {
     cluster.runFor(Duration.ofSeconds(2));
 
     assertThat(client.call(recorder, Recorder::getValues)).isEmpty();
+  }
+
+  @Test
+  void timerWithNoDelayIsNotEarlyOnAClockThatIsBehind() {
+    leader.setClockSkew(Duration.ofMillis(-500));
+    Ref<Recorder> router = createRecorder(findShardOnOtherNode(0));
+    for (int index = 0; index < 20; index++) {
+      // The common field raises the time of the second event above its node's clock.
+      client.call(recorder, Recorder::takeStamp, asContext(router));
+      client.call(recorder, Recorder::scheduleTimeCheck);
+      cluster.runUntilSettled();
+    }
+
+    assertThat(client.call(recorder, Recorder::getValues)).hasSize(20).allMatch(us -> us >= 0);
   }
 
   @Test

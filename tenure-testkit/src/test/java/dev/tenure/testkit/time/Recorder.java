@@ -215,6 +215,16 @@ public class Recorder {
     return Tenure.scheduleEvent(delay, target, Recorder::addValue, value);
   }
 
+  public void scheduleTimeCheck() {
+    Instant dueTime = takeStamp(this).time();
+    Tenure.scheduleEvent(Duration.ZERO, Tenure.getRef(this), Recorder::addLateness, dueTime);
+  }
+
+  /** Adds the microseconds since {@code dueTime}. */
+  public void addLateness(Instant dueTime) {
+    addValue((int) (Duration.between(dueTime, Tenure.getTime()).toNanos() / 1_000));
+  }
+
   public void scheduleValueFrom(Recorder source, Duration delay) {
     Tenure.scheduleEvent(delay, Tenure.getRef(this), Recorder::addValueFrom, source, 1);
   }

@@ -87,6 +87,14 @@ public final class OutboxKeys {
     return isTimer(key) ? new ByteReader(key).readLong() : getStreamId(key).sentMs();
   }
 
+  /**
+   * Returns a time that is not before the exact due time. A timer's key has that rounded up, but a
+   * follow-up with no delay has only the time of sending, rounded down.
+   */
+  public static long getMinRunTimeUs(byte[] key) {
+    return getDueMs(key) * 1_000 + (isTimer(key) ? 0 : 999);
+  }
+
   public static StreamId getStreamId(byte[] key) {
     ByteReader reader = new ByteReader(key, Long.BYTES, 2 * Long.BYTES);
     return new StreamId(reader.readLong(), reader.readLong());
