@@ -7,6 +7,8 @@ On one machine 40 nodes share 32 cores and one disk, and a packet costs a twenti
    Do leaders leave a starved machine, and return gently after the loss of a zone? Nothing since 174a0edb had run between machines.
 2. Does the next target (4 million students, 200,000/s) run in three zones, through a zone's loss, a backup and a power loss?
 3. What do the round's changes gain between machines?
+4. Now that a hot shard spreads sooner and in bulk, what rate do 40 machines hold, and does the next target still refuse requests for a minute?
+   On one machine, the shards that receive the hot department share their cores with the shard that gives it up.
 
 Each needs the 40 four-core servers that the targets name, four 8-core senders, and one machine that imports and checks.
 
