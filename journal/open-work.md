@@ -52,10 +52,10 @@ All six parts are built, and nearly every target of speed is missed.
 
 | target, on 4-core machines with steal | state |
 | --- | --- |
-| Worst second of the main job within 30 ms | 154, 88 and 351 ms; it was 265, 400 and 308 |
-| 300,000/s on 40 machines, with a p99 of 100 ms | only 20,000/s has that p99; 221,000/s are answered, from 161,000 |
-| 4 million students at 200,000/s | 10% refused; the hot department takes a minute to spread. [Nothing grows faster than the data](ten-times-the-data.md) |
-| A zone's loss | 72,000 refused, and more at its return |
+| Worst second of the main job within 30 ms | 84, 289 and 179 ms |
+| 300,000/s on 40 machines, with a p99 of 100 ms | only 40,000/s had that p99; 233,000/s are answered |
+| 4 million students at 200,000/s | 8.5% refused in the 37 s that the hot department takes to spread, and [its contexts return during the peak](where-the-time-goes.md). [Nothing grows faster than the data](ten-times-the-data.md) |
+| A zone's loss | 7.5% refused while it lasts, and 2.9% for 19 s after its return |
 | [Growth from 3 to 40](adding-shards.md) | nothing refused meanwhile; 92% of the most answered |
 | [200 nodes on one machine](hundreds-of-nodes.md) | 20,000/s with a p99 of about 100 ms, after refusals in the first 6 s. 400 were not run |
 

@@ -57,5 +57,5 @@ No test covers that exception: I found no simulated load in which the others wer
 ## What stands in the way
 - Only 26,000 requests are answered in the first second, while 14 cores are idle. The backlog becomes latency of 1 to 2 s, or refusals. A move runs twice, since its first plan is always stale, and prepares nearly every shard for the directory's entries.
 - A move deletes and logs each unit at its source, so its time grows with the rosters.
-- Nothing here ran on separate machines.
+- [On separate machines](where-the-time-goes.md), with 4 million students, the department still takes 37 s to spread.
 - No automatic move failed in any of these runs, so the rare failure is still unexplained. One that ends with its leader's term is counted as failed too, and is not logged.

@@ -65,7 +65,7 @@ It had one connection for each pair of processes, and the first counter shares. 
 - At 837792f5, `--loops 3` was no better than two loops: p50 21, 32 and 57 ms at 20,000, 80,000 and 140,000/s, against 15, 29 and 39. One unchecked run each.
 
 ## After: 47285dc6
-[The manual](../docs/separate-machines.md) has the three runs, the ladders and the faults. The worst second was 154, 88 and 351 ms, against 265, 400 and 308 before, and a target of 30.
+The worst second was 154, 88 and 351 ms, against 265, 400 and 308 before, and a target of 30.
 These were again other machines, so the difference is within what hosts cause. The table is of the quietest run, with a round trip of 2.4 ms (p99 14), a sync of 0.78 ms,
 and steal of 0.56/1.08/1.55. A request's phases are from the first run, which traced 0.5% of the events (p50 17.3 ms, p99 90). The senders were the four of six with the least steal.
 
@@ -83,7 +83,7 @@ The typical request is within twice its limit, and the slowest 1% at 2.6 times i
 **Rate.** The most answered of `opening` rose from 121,000/s (the highest step tried) to 221,000/s, because the hot department is now spread and its counter split. At 200,000/s a request costs 491 µs of machine time:
 175 in the loops, 60 in the I/O thread, 77 in the tunnel and about 130 in the rest of the kernel. At that cost the 160 cores would allow 326,000/s.
 
-### What stands in the way
+### What stood in the way
 1. **Steal and waits for cores.** No machine got more than 2.95 of its 4 cores busy. A saturated loop runs 60 to 70% of the time, and waits for a core for 25 to 30%; moving the writes to an I/O thread did not change that, against my guess.
    Ten machines with a median steal of 0.15 held p99 at 23 ms, and 25 in the worst second, at 20,000/s. No run had dedicated hosts.
 2. **The slowest leader's admission queue.** At 100,000 to 200,000/s the slowest 1% spend 210 to 380 ms in it, while the median loop runs 32 to 44% of the time. Those shards cause nearly all refusals.
@@ -93,4 +93,46 @@ The typical request is within twice its limit, and the slowest 1% at 2.6 times i
 4. **A second burst of load** on that cluster, after 37 idle seconds, had requests of up to 8 s, and 340,000 refusals in 10 s. The cause was not isolated. The counter's shares were merged and split again during that load.
 5. **A zone's return** refuses requests before any leader moves, in all three tests. Catching up competes with the load; that is a guess.
 
-The three tests used 260 core-hours.
+## With spreading in bulk: 7a4e75a7
+[The manual](../docs/separate-machines.md) has the runs. All seven histories passed the checker, with 57.8 million requests. These were other machines again, with more steal, and every cluster had three zones.
+The two commits did not alternate, so only the large differences below say anything about the code.
+
+| | 47285dc6 | 7a4e75a7 |
+| --- | --- | --- |
+| main job: worst second; steal on the median machine | 154, 88 and 351 ms; 0.6 to 1.0 | 84, 289 and 179 ms; 0.7 to 0.9 |
+| 40 machines at 60,000/s, where the hot shard saturates: p99, refused | 1,375 ms, 7% | 192 ms, 0.04% |
+| 40 machines at 100,000/s; 140,000/s; 200,000/s | 204 ms, 0.4%; 344, 0.5%; 455, 3% | 336 ms, 0.3%; **972, 4%**; 566, 5% |
+| 40 machines: most answered | 221,000/s | 233,000/s |
+| 10 machines at 60,000/s; steal on the median machine | 148 ms, none; 0.2 | **566 ms, 10%**; 0.6 |
+| 10 machines: most answered | 79,000/s | 73,000/s |
+| 4 million students, 30 s after the step: contexts moved; refused | 3,400; 10% | 9,250; 10% |
+| the same, afterwards | 2 to 8% refused, and still moving after a minute | all 10,829 moved after 37 s; then 18 s without a refusal, at a p99 of 109 ms |
+| a zone is cut off for 20 s at 200,000/s, and returns: refused | 427,000 in a separate load, which began after an idle period | 299,000, and 111,000 after the return |
+
+The rates from 140,000/s on ran on a new cluster, after only 5 s at 20,000/s, in which it refused 125 requests. At 47285dc6 they were the end of one ladder.
+The 10 machines had two senders instead of one, and ran beside the 30 on which one machine was starved. That cluster refused 506 requests in its first 5 s at 20,000/s.
+In the main job's second run, a script starved one machine by mistake, until 10 s before the load.
+
+**The answer.** Forty machines held 40,000/s in one run, and 80,000/s just missed, with a p99 of 104 ms and 179 refusals. The next target refuses for 37 s instead of over a minute, and as much as before in the first 30.
+
+The table is of the main job's first run, with a round trip of 3.0 ms (p99 22), a sync of 1.0 ms, and steal of 0.71/1.73/2.50. A request's phases are from the third, which traced 0.5% of the events.
+
+| phase | took | limit, and how it is counted | 50% / 90% / last | where the time went, in cores of the median machine | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| start, until ready | 27.6 s | 2 s, estimated | listening 6.3/9.8/23.6 s; ready 25.3/26.1/27.6 s | mostly idle after its own start | all wait for one machine, which lost 2.5 cores in all three runs |
+| warm-up | 84.6 s from the start | 18 s: its 71 CPU seconds on 4 cores | 38.8/43.9/84.6 s | computing 0.9 | that machine |
+| import | 13.3 s | 3 s: its 470 CPU seconds on 160 cores | 12.7/13.3/13.5 s | computing 0.6; sending 0.3; disk 0.03 | no tail: all wait for the importer |
+| load | 30 s | open loop | mean time at a leader 13.1/18.2/19.5 ms | the node 0.78; tunnel 0.32; other kernel time 0.5; waiting for the disk 0.14; stolen 0.71; idle 1.6 | steal; eight machines were avoided, which is the limit |
+| typical request | 17.7 ms | 10 ms: three round trips and a sync | | 15.1 ms at the leader: prepares and their replication 14.0, own log 0.6, planning 0.2 | |
+| slowest 1% | over 57 ms | 29 ms: one of those round trips at its p99 | | 100 ms at the leader: prepares 96 | waiting for a machine that lost its cores |
+
+### What stands in the way
+1. **Steal and waits for cores,** as before. At 233,000/s the median machine keeps 2.65 of its 4 cores busy, and its loops run for 54% of the time and wait for a core for 26%. A request costs 409 µs, at which 160 cores would allow 390,000/s.
+2. **The slowest leader's admission queue.** At 140,000/s the slowest 1% spend 977 ms in it, while the median loop runs for 37% of the time. The machine with the worst mean was busy without steal, and led six shards; it was not avoided.
+3. **Spreading is ten times slower with 4 million students.** Its 10,829 contexts moved at about 300 a second, against 3,657 in about 3 s with 400,000 students, and 10,755 in 1.3 s [on one machine](spreading-under-overload.md). Larger rosters may be the cause; that is a guess.
+4. **Spread contexts return during the peak.** In the 18 s after the last move, 1,254 went back, and then refusals resumed. By the end of the load 3,940 had returned, and 3,056 more had been spread.
+   Of 41 failed moves, three preceded the zone's loss, and were refused by an overloaded shard. Whether the returns caused the refusals was not isolated. Next: no return while the first shard is busy.
+5. **Ten machines never spread the hot department,** at either commit, although they refused requests from 40,000/s on. The trigger leaves a hot shard alone when the whole cluster lacks cores; which condition held was not recorded.
+6. **A zone's loss and its return** still refuse requests, for the whole outage and for 19 s after it.
+
+The four tests used 373 core-hours, of which this one took 113.
