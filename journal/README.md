@@ -217,6 +217,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Which test notices each missing safety rule](replication-safety-tests.md)
 - [Tests that give one verdict on any machine](deterministic-tests.md)
 - [An independent check of the promises](independent-check.md)
+- [The independent check of version 8](final-check.md)
 - [Checking the rewritten data path](checking-the-data-path.md)
 - [An independent trial of format 5](format-5-trial.md)
 - [An independent trial of format 6](format-6-trial.md)
