@@ -206,6 +206,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [The example's site, and changed catalogs](example-site-and-changed-catalogs.md)
 - [An application from the docs alone](new-user.md)
 - [A hotel application, built from the docs alone](independent-application.md)
+- [The regression scripts on 7a4e75a7](regression-scripts.md)
 - [What the manual leaves out](shorter-manual.md)
 
 ## Tests and reviews
