@@ -206,7 +206,6 @@ A new entry goes into its group, and marks those that it supersedes.
 - [The example's site, and changed catalogs](example-site-and-changed-catalogs.md)
 - [An application from the docs alone](new-user.md)
 - [A hotel application, built from the docs alone](independent-application.md)
-- [The regression scripts on 7a4e75a7](regression-scripts.md)
 - [What the manual leaves out](shorter-manual.md)
 
 ## Tests and reviews
@@ -218,7 +217,6 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Which test notices each missing safety rule](replication-safety-tests.md)
 - [Tests that give one verdict on any machine](deterministic-tests.md)
 - [An independent check of the promises](independent-check.md)
-- [The independent check of version 8](final-check.md)
 - [Checking the rewritten data path](checking-the-data-path.md)
 - [An independent trial of format 5](format-5-trial.md)
 - [An independent trial of format 6](format-6-trial.md)
@@ -235,6 +233,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [The worst second, before and after](worst-second.md). **Partly superseded:** the figures, by [docs/performance.md](../docs/performance.md).
 - [What the fixes cost the main job](cost-of-fixes.md)
 - [The cost of each feature](feature-costs.md)
+- [The final figures, and the runs of earlier commits](final-figures.md)
 - [Measuring the work on contention and cost](measuring-contention-and-cost.md). **Partly superseded:** the figures, by [docs/performance.md](../docs/performance.md).
 - [Separate machines](separate-machines.md). **Partly superseded:** the figures, by [docs/separate-machines.md](../docs/separate-machines.md).
 

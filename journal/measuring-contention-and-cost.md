@@ -123,7 +123,7 @@ At those rates an event takes 150 µs of the nodes' user CPU on 3 nodes, and 270
 
 Single runs at 20,000 requests/s. Those marked * are of e98376e or 39e1683, which have a slower data path and log.
 
-| [fault on the hot leader](../docs/benchmarks.md#faults-on-the-hot-leader) | slowest request of the first 3 s | p99 after them | worst second after them |
+| [fault on the hot leader](../benchmarks/README.md#faults-on-the-hot-leader) | slowest request of the first 3 s | p99 after them | worst second after them |
 | --- | --- | --- | --- |
 | `slow-cpu` | 1,346 | 12 | 13 |
 | `packet-loss`, two runs * | 805; 1,452 | 24; 18 | 37; 21 |

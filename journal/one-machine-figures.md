@@ -182,7 +182,7 @@ p99 119 ms, and the slowest request took 493 ms. [Faults](../docs/faults.md) has
 
 ### Hostile cases
 
-Each [case](../docs/benchmarks.md#hostile-registration-traffic) ran at 20,000/s with `--warmup-seconds 3 --seconds 6`. The first includes JIT warm-up.
+Each [case](../benchmarks/README.md#hostile-registration-traffic) ran at 20,000/s with `--warmup-seconds 3 --seconds 6`. The first includes JIT warm-up.
 
 | Case | `ownership`: p99 | Worst second | `scatter`: p99 | Worst second |
 | --- | --- | --- | --- | --- |
@@ -201,7 +201,7 @@ Under `scatter`, `binding-limits` is slow at its onset: its last three seconds h
 
 ### Scenarios
 
-Each [scenario](../docs/benchmarks.md#other-applications) ran at 20,000/s under `ownership` with `--seconds 10`, and nothing was refused. All but `cpu`
+Each [scenario](../benchmarks/README.md#other-applications) ran at 20,000/s under `ownership` with `--seconds 10`, and nothing was refused. All but `cpu`
 ran on one cluster in this order. A contended scenario that is the first load of a cold cluster can refuse requests for its first seconds.
 
 | Scenario | p50 | p99 | Worst second | PostgreSQL `tuned`: p50 | p99 |
