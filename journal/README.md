@@ -206,6 +206,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [The example's site, and changed catalogs](example-site-and-changed-catalogs.md)
 - [An application from the docs alone](new-user.md)
 - [A hotel application, built from the docs alone](independent-application.md)
+- [The regression scripts on 7a4e75a7](regression-scripts.md)
 - [What the manual leaves out](shorter-manual.md)
 
 ## Tests and reviews
@@ -217,6 +218,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Which test notices each missing safety rule](replication-safety-tests.md)
 - [Tests that give one verdict on any machine](deterministic-tests.md)
 - [An independent check of the promises](independent-check.md)
+- [The independent check of version 8](final-check.md)
 - [Checking the rewritten data path](checking-the-data-path.md)
 - [An independent trial of format 5](format-5-trial.md)
 - [An independent trial of format 6](format-6-trial.md)
