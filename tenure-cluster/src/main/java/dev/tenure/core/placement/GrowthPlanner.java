@@ -59,6 +59,7 @@ final class GrowthPlanner {
     int loopCount = map.getActiveMembers().size();
     int addedLoopCount = loopCount - map.sizedLoopCount();
     if (map.getMetadataGeneration() > 0
+        || loopCount == 0
         || addedLoopCount * map.getActiveProcesses().size() < map.replicationFactor() * loopCount) {
       return;
     }

@@ -57,6 +57,8 @@ public final class MapEdits {
       // A map that the recovery lost may have given the next shard ids to other replicas.
       throw new IllegalArgumentException(
           "no shard can be added after a forced recovery of the metadata group; restore a backup into a new cluster");
+    } else if (map.getActiveMembers().isEmpty()) {
+      throw new IllegalArgumentException("no shard can be added while no node is active");
     }
     return CellLayout.addShards(map, shardCount);
   }

@@ -110,6 +110,18 @@ class GrowthPlannerTest {
   }
 
   @Test
+  void noShardIsAddedWhileNoNodeIsActive() {
+    ClusterMap map = ClusterModel.createSettled(3).map;
+    ClusterMap failed =
+        map.withMembers(
+            map.members().stream().map(member -> member.withState(Member.State.FAILED)).toList());
+
+    assertThatThrownBy(() -> MapEdits.addShards(failed, 8))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("no node is active");
+  }
+
+  @Test
   void recoveredMapReusesNoShardIdAndReplacesNoMapWithStartedShards() {
     ClusterModel model = ClusterModel.createSettled(3);
     ClusterMap recovered =
