@@ -28,6 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The registration example on Tenure, driven through {@code bin/registration}. */
 final class TenureRegistration implements RegistrationSystem {
   private static final String JAVA_OPTIONS_VARIABLE = "REGISTRATION_JAVA_OPTIONS";
+  private static final String BY_EVENTS = "--by-events";
 
   /** The start of the line that the load generator prints in each second of a run. */
   private static final Pattern PROGRESS_LINE = Pattern.compile(" *-?\\d+ \\[");
@@ -112,14 +113,11 @@ final class TenureRegistration implements RegistrationSystem {
 
   @Override
   public void exportState(Path exportDirectory) throws IOException {
-    // The check is of what events can read, and not of a backup.
-    Subprocess.of(
-            executable,
-            "export",
-            "--by-events",
-            "--cluster",
-            cluster.getDescriptorFile(),
-            exportDirectory)
+    // The check is of what events can read, and not of a backup. Builds without the option always
+    // export by events.
+    boolean hasOption = Subprocess.of(executable, "export", "--help").run().contains(BY_EVENTS);
+    createCommand("export", exportDirectory)
+        .withArguments(hasOption ? new Object[] {BY_EVENTS} : new Object[0])
         .run(System.err::println);
   }
 
@@ -168,7 +166,7 @@ final class TenureRegistration implements RegistrationSystem {
             }
           });
     });
-    if (!clock.isDone()) {
+    if (!clock.isDone() && (disruption != null || profiler != null)) {
       throw new IOException("the load generator did not print its time zero");
     }
     if (disruption != null
