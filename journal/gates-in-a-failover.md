@@ -1,6 +1,6 @@
 # One long pause does not show an overload
 
-Amends rule 5 of [writers at gates](writers-at-gates.md).
+Tried to amend rule 5 of [writers at gates](writers-at-gates.md). **None of the options was kept.**
 
 **Problem.** A pause or kill of the hot owner's node cost `administration` requests of 2.5 and 3.1 s, against a target of 1 s. The guess was a gate that waits for a dead holder. That costs only the gate's timeout.
 On 40 nodes (32 cores, loopback, 20,000/s) the writes took at most 0.85 and 0.88 s in two runs, and the audits 1.9 and 1.2 s. A cold start also had requests of 1.8 and 2.8 s.
@@ -16,14 +16,14 @@ The simulator showed two causes: 12 nodes, the real trace at scale 0.15 and 20,0
 
 | option | result |
 | --- | --- |
-| **Charge a pause above 100 ms only as far as the one before it was as long** (325059df) | Kept. After a single long pause the next round starts within 0.7 s. A scripted test shows that; it was not measured by itself under load |
+| **Charge a pause above 100 ms only as far as the one before it was as long** (325059df) | After a single long pause the next round starts within 0.7 s, in a scripted test. But both real runs of 7a4e75a7 refused requests, 2,004 and 8,316, and neither run without it had. Reverted on that evidence, although those runs paused at another second |
 | Charge only 34 ms, and end the backoff when a silent shard gets a new leader (e78d3c03 and 605cd14d) | Together with the next row, the slowest request took 0.50 to 0.66 s in three simulated runs. The one real run collapsed: 17,847 refused, 22 elections and 278 gate timeouts |
 | Count the yields at one gate once (605cd14d) | No convoy in nine simulated runs. **It is a livelock:** attempts of one shard yield to each other within one iteration of the loop, which only the exclusive admission ends. Seeds of `reports` never finished. Reverted in 67d75523 |
 
 The collapse was first blamed on gates that time out during the backlog, and so the second row was dropped. It did not repeat in the simulator, even with messages up to six times as costly for 0.8 s.
 The livelock was found afterwards and was in that build, so it may be the real cause. The second row deserves a run without it.
 
-**The target is missed.** An audit can still wait for the election, one timeout and 0.6 s of backoff, and the convoy remains.
+**The target is missed.** An audit can still wait for the election, one timeout and the backoff, and the convoy remains.
 Next: a writer that yields at a gate asks again only once that gate has opened, which ends both the livelock and the count. Then try the second row again.
 
 **No small test shows it.** With 300 members, 1,000 to 4,000 writes and 40 large reads a second, a simulated power loss cost the reads at most 0.75 s. They exceeded 1 s only with a one-way latency of up to 8 ms or more,

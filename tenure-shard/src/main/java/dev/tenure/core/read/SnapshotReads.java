@@ -23,9 +23,18 @@ import org.jspecify.annotations.Nullable;
  * The reads on snapshots of one shard's leader. Event loop only.
  *
  * <p>Reads close their gates in <em>rounds</em>: all that wait start together, so that writers are
- * drained once for them. A {@link RoundPacer} spaces them.
+ * drained once for them. The next round leaves the writers a multiple of that pause.
  */
 public final class SnapshotReads {
+  /** A round may start this many times the length of the last one after that has started. */
+  private static final int ROUND_INTERVAL_FACTOR = 4;
+
+  /**
+   * Among many writers the factor is at least the pause in this unit. Each long pause leaves a
+   * backlog that lengthens the next, so on a slow cluster a fixed share of the time is too much.
+   */
+  private static final long PAUSE_UNIT_NS = 16_000_000;
+
   /** Bounds the workers and the memory of the reads that have left the queue. */
   private static final int MAX_STARTED_READS = 8;
 
@@ -34,7 +43,6 @@ public final class SnapshotReads {
   final RecentReads recentReads;
 
   private final SnapshotServer server;
-  private final RoundPacer pacer;
   private final SequencedSet<GatedRead> queuedReads = new LinkedHashSet<>();
   private final Map<AttemptId, GatedRead> startedReads = new HashMap<>();
 
@@ -45,6 +53,9 @@ public final class SnapshotReads {
   private final Map<CallKey, GatedRead> joinableReads = new HashMap<>();
 
   private Scheduler.@Nullable Cancellable roundTimer;
+  private long roundStartNs;
+  private long roundDurationNs;
+  private long nextRoundNs;
   private long lastReadNumber;
 
   public SnapshotReads(LeaderTerm leader, NodeState nodeState) {
@@ -52,7 +63,7 @@ public final class SnapshotReads {
     this.nodeState = nodeState;
     this.recentReads = new RecentReads(leader);
     this.server = new SnapshotServer(leader);
-    this.pacer = new RoundPacer(leader);
+    this.nextRoundNs = leader.getNowNs();
   }
 
   /**
@@ -111,14 +122,20 @@ public final class SnapshotReads {
   void endDrain(GatedRead read) {
     joinableReads.remove(read.key, read);
     if (drainingReads.remove(read) && drainingReads.isEmpty()) {
-      pacer.endRound();
+      roundDurationNs =
+          Math.min(leader.getNowNs() - roundStartNs, ShardSnapshot.computeGateTimeoutNs(leader));
+      nextRoundNs = roundStartNs + ROUND_INTERVAL_FACTOR * roundDurationNs;
       scheduleRound();
     }
   }
 
+  /** Postpones the next round further if the last one was long, because it delayed many writers. */
   void recordManyDelayedWriters() {
-    pacer.recordManyDelayedWriters();
-    scheduleRound();
+    long earliestNs = roundStartNs + roundDurationNs / PAUSE_UNIT_NS * roundDurationNs;
+    if (earliestNs - nextRoundNs > 0) {
+      nextRoundNs = earliestNs;
+      scheduleRound();
+    }
   }
 
   /** Forgets {@code read}, whose cut has the id {@code cutId} if it has started. */
@@ -137,12 +154,14 @@ public final class SnapshotReads {
       roundTimer = null;
     }
     if (!queuedReads.isEmpty() && startedReads.size() < MAX_STARTED_READS) {
-      roundTimer = leader.scheduleTask(pacer.getDelayNs(), this::startRound);
+      long delayNs = Math.max(0, nextRoundNs - leader.getNowNs());
+      roundTimer = leader.scheduleTask(delayNs, this::startRound);
     }
   }
 
   private void startRound() {
-    pacer.startRound();
+    roundStartNs = leader.getNowNs();
+    nextRoundNs = roundStartNs + ROUND_INTERVAL_FACTOR * ShardSnapshot.computeGateTimeoutNs(leader);
     // The gates of an earlier round have opened by themselves.
     drainingReads.clear();
     while (!queuedReads.isEmpty() && startedReads.size() < MAX_STARTED_READS) {
@@ -151,6 +170,9 @@ public final class SnapshotReads {
       startedReads.put(id, read);
       drainingReads.add(read);
       read.closeGates(id);
+    }
+    if (drainingReads.isEmpty()) {
+      nextRoundNs = roundStartNs;
     }
   }
 }

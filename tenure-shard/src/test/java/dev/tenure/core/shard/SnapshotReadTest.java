@@ -362,30 +362,6 @@ class SnapshotReadTest extends LargeReadScenario {
     notices.deliverMessages();
   }
 
-  /** The square of this pause of about 250 ms would be 4 s. */
-  @Test
-  void singleLongPauseDelaysTheNextRoundLittle() {
-    ContextKey remote = cluster.createContext(1, 1);
-    cluster.delayMessages(0, 1, ShardMessage.Prepare.class, 40);
-    for (int index = 0; index < 100; index++) {
-      cluster.submitEvent(0, run -> run.addBelowLimit(remote, 0, 999)).awaitResult();
-    }
-    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
-    Call read = submitRead(readBoth);
-    submitWritesFor(300);
-    assertThat(cluster.getCount("gate.timeouts")).isOne();
-    notices.deliverMessages();
-
-    assertCommitsWithin(350, read);
-  }
-
-  private void submitWritesFor(int durationMs) {
-    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 3) {
-      cluster.submitEvent(1, run -> run.addBelowLimit(second, 1, 9_999));
-      cluster.clock.runFor(3);
-    }
-  }
-
   /** No writer arrives at the gates, as when the windows of their shards are full. */
   @Test
   void readTakesNoAccessWhileManyWritersAreQueued() {
