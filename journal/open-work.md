@@ -1,50 +1,43 @@
 # Open work
 
-[Performance](../docs/performance.md) and [separate machines](../docs/separate-machines.md) have the current figures with their method. Those here are single unchecked runs on 32 virtual cores and loopback, unless it says otherwise.
-Stored format 7 and wire version 7 have landed, with a fixture: the next change of a format is 8. No lost data or wrong answer is known. The README lists the open bugs.
+[Performance](../docs/performance.md) and [separate machines](../docs/separate-machines.md) have the figures of 7a4e75a7, with their method. Three changes of the product are later: a timer's minimum time (5100436a), a refusal to add shards without an active node, and the restored [backoff of gates](gates-in-a-failover.md).
+Stored format and cluster version 8 have landed, with a fixture. The next change of a format is 9, and must be [gated on the active version](rolling-upgrades.md).
+No lost data or wrong answer is known. The README lists the open bugs.
 
 Two tables show where the time goes, [on one machine](where-the-time-goes-on-one-machine.md) and [on forty](where-the-time-goes.md). Redo them after each big change.
 
 ## Contention (issue 32)
 
-All five steps are on by default, and a handed-down event now [runs once](provisional-plans.md). Not built: batches at the anchor.
+All five steps are on by default, and most targets of latency are missed. These figures are single, short runs.
 
-| load, 40 nodes at 20,000/s | state | target |
+| load, 40 nodes | state | target |
 | --- | --- | --- |
-| `student_scripts` | none refused, p99 21 ms at cb838b2b | met |
-| `last_seats` | none refused, p99 35 ms; 494 ms in the first second, before the last change of the warm-up | 30 ms |
-| `general_education` | p99 31 ms at b30be010 | 30 ms |
-| `administration` | none refused, p99 31 ms; under `scatter` 99 ms at 30c12305 | 30 ms; 50 ms |
-| `batch_jobs`; `cohort_bursts` | p99 308 ms; 3,428 refused in the first burst. [Not fixed](contended-code-shapes.md), and not rerun | 100 ms |
-| Marketplace at 10,000/s | `steady` refuses about a sixth, with the warm-up; one loop is full. `flash_sale` was not rerun | none refused, 50 ms |
-| A report over 400,000 students beside `opening` | **[Always refused](huge-reads.md)** at its 6 s deadline. No writer is refused | 30 ms |
-| Pause and kill of the hot owner | slowest request 1.1 s in `last_seats`, and 3.1 s in `administration`; not rerun | 1 s |
+| [Marketplace](convoys-on-a-gathered-shard.md) at 10,000/s | `steady` refuses 5%, mostly in the warm-up. `flash_sale` refuses 13%; a draft refused none at 7,000/s. One loop is full, with a flat profile | none refused, 50 ms |
+| `batch_jobs`; `cohort_bursts` | p99 303 ms at 3b05906e; 650 ms and 59 refused, from 4,447 | 100 ms |
+| [A report over 400,000 students](huge-reads.md) | the first of three was refused, and the others took 4 s. Writers have a p99 of 37 ms | 30 ms |
+| [A pause of the hot owner](gates-in-a-failover.md) under `administration` | thousands refused at 7a4e75a7. Before its shorter backoff, writes took 0.9 s and audits up to 1.9 s | 1 s |
 | [Fourfold overload](sudden-overload.md) | simulated: 88 to 92% goodput. Not shown on real processes | 80% |
 
-- `unknown` occurs without a fault: with a thousand clients on slow nodes, with keyed overload, and at 100 messages/s. `StarvedNodesTest` has little margin.
-- With all defaults, the threefold overload of `CpuOverloadTest` splits a counter, and one request then takes 1,291 ms. That case runs without shares.
-- About one automatic move in a thousand failed without a fault. It was not reproduced; the reason is now logged.
+- Commits 605cd14d to 325059df have a livelock, which 67d75523 reverts. Skip them in a bisection.
+- `unknown` occurs without a fault on starved nodes.
+- Not done: the table of ablations on real processes, and a third of the [constants](sudden-overload.md).
 
-Next: a longer deadline for a read that holds no access; the anchor's queue as one batch; a gate whose holder's node is paused; the ablations on real processes; fewer [constants](sudden-overload.md).
+Next: a writer that yields at a gate asks again only after it opens; wider inlining for a gathered loop, which was 13% in the simulator.
 
 ## Cost (issue 33)
 
 | measure | state | target |
 | --- | --- | --- |
-| Sustained on 3 nodes, checked, 10 s | 120,000/s with a p99 of 30 ms; Tarantool has 76 ms | twice Tarantool |
-| Saturation of `opening`, 3 nodes, checked | 131,000/s at 176 µs, against 120,000 at 206 for 3d38228b on the same host. Other hosts gave up to 152,000 | 200,000/s sustained, 110 µs |
-| 80% on one department, with [shares](counter-shares.md) | 94% of even traffic, in a draft | 80%: met, once it has spread |
-| 80% reads | 264,000/s at 3d38228b; about 283,000 in a draft, on another host | 400,000/s |
-| 20,000/s on 40 nodes | worst second 13 to 15 ms, 767 µs after the warm-up; on 16 cores p99 16 to 18 ms | 10 ms, 550 µs; 15 ms |
-| [A step from idle](first-seconds.md) to 100,000/s | none refused; p99 108, 31 and 22 ms by second | |
+| Worst second at 20,000/s on 40 nodes | 21, 12 and 13 ms, at 930 to 970 µs a request: no gain over 174a0edb | 10 ms, 550 µs |
+| Sustained on 3 nodes for 30 s | no run was sustained: 120,000/s had a p99 of 50 to 54 ms, and 110,000/s refused 7,237 on a busier host. Tarantool sustains 100,000/s | 200,000/s |
+| A step to 100,000/s with 80% on one department | none refused in one run, with a p99 of 1.4 s while it [spreads](spreading-under-overload.md). Drafts refused 15,000 to 118,000 | none refused |
+| 80% reads | 264,000/s at 3d38228b | 400,000/s |
 
-[Shared connections](packets.md), [one-phase commits](one-phase-commit.md) and the compiler's limits saved 11 to 15% of the CPU, and raised the rate by only 1 to 9%. No figure has three runs of 30 s. [What an event still costs](what-an-event-still-costs.md) has the ceilings and what stands in the way.
+- [The hot department's loop sets the rate](idle-cores-at-saturation.md), which is why cores are idle at saturation. [What an event still costs](what-an-event-still-costs.md) has the ceilings.
+- A draft held 135,000/s for 22 s on one host, and 7a4e75a7 refused at that rate on another. Spreading raised the saturated rate in one run, and lowered it in another. Neither is explained, and a regression is not excluded.
+- The rule that a cluster without spare cores does not spread has no test. The fix of p50 at 2,000/s on nodes with several loops is unconfirmed.
 
-- **The worst gap: spreading under overload refuses requests for 2 to 5 s,** 148,000 in a step to 100,000/s with 80% on one department. A step of plain `opening` to 130,000/s spread needlessly, and refused 43,892 before a37e0987.
-  Two unmeasured guesses: requests that are queued at the old home then run remotely on the saturated loop, and the first split runs uncompiled code.
-- At saturation 7 to 9 cores are idle. Neither the disk, the window nor pinning explains that.
-- Nodes with several loops have a p50 of 2.7 ms at 2,000/s, against 1.9 before the shared connections.
-- The client's directory is [not built](affinity.md): it would save at most 9%.
+Next: a move that takes its access first, so that it plans once; four shards for each loop, which gave 158,000/s.
 
 ## Scale-out (issue 34)
 
@@ -54,38 +47,39 @@ All six parts are built, and nearly every target of speed is missed.
 | --- | --- |
 | Worst second of the main job within 30 ms | 84, 289 and 179 ms |
 | 300,000/s on 40 machines, with a p99 of 100 ms | only 40,000/s had that p99; 233,000/s are answered |
-| 4 million students at 200,000/s | 8.5% refused in the 37 s that the hot department takes to spread, and [its contexts return during the peak](where-the-time-goes.md). [Nothing grows faster than the data](ten-times-the-data.md) |
+| 4 million students at 200,000/s | 8.5% refused in the 37 s that the hot department takes to spread, and [its contexts return during the peak](where-the-time-goes.md) |
 | A zone's loss | 7.5% refused while it lasts, and 2.9% for 19 s after its return |
-| [Growth from 3 to 40](adding-shards.md) | nothing refused meanwhile; 92% of the most answered |
-| [200 nodes on one machine](hundreds-of-nodes.md) | 20,000/s with a p99 of about 100 ms, after refusals in the first 6 s. 400 were not run |
+| A starved machine | met: it leads nothing after 3 s |
+| [Growth from 3 to 40](adding-shards.md), on an earlier commit | nothing refused meanwhile; 92% of the most answered |
+| [200 nodes on one machine](hundreds-of-nodes.md), on an earlier commit | 20,000/s with a p99 of about 100 ms, after refusals in the first 6 s. 400 were not run |
 
-- A lost founder of an added shard needs `recover`. The first fix [lost a write](bugs/founder-votes-with-an-empty-log.md). Next: the addition names its founders' process incarnations.
-- About 1 simulator seed in 2,000 ends with a replica that is still unverified: five replicas, one lost for good, and another empty. `timers` 3200148 showed it at e8932b37.
-- A second burst on the large cluster had requests of 8 s, unexplained. Leaders are uneven, and there are 2 to 4 elections a second.
-- The restore command on a grown cluster's backup has no test on real processes.
+- **Possibly a regression:** 40 machines refuse 4% at 140,000/s, against 0.5% at 47285dc6, and 10 machines refuse 10% at 60,000/s, against none. The hosts differed. Ten machines never spread the hot department; suspect the guard of f8e0c514 and 28719c5c.
+- Automatic moves can be refused as `overloaded`.
 
-Next: spread earlier and faster, since the hot shard saturates at 45,000/s there; then a run on dedicated hosts.
+Next: both commits on one cluster of ten; then spreading by size, before the load comes.
 
 ## Applications (issue 35)
 
-All eight parts are built, with [the site and changed catalogs](example-site-and-changed-catalogs.md). What remains of its conditions:
+All eight parts are built, and [an independent application](independent-application.md) used them.
 
-- An independent application, built from the distribution and the docs alone.
-- An export at 20,000/s is not measured, nor the repaired [cost of a named token](named-tokens.md), nor 10,000 streams over HTTP. [10,000 watches](live-values.md) stay within twice the p99 after their first two seconds.
-- **One key from many shards collapses** at 5,000/s, [simulated](publishing.md). Exporting a small class copies the whole cluster.
-- Boot 3.5 needs `netty.version`, OpenAPI omits topics and watches, `recover` has not been tried with messages, and the distribution lacks the site.
+- Not measured at 20,000/s: an export, a publish in every event, the repaired [cost of a named token](named-tokens.md), and 10,000 streams over HTTP.
+- Boot 3.5 needs `netty.version`. The distribution's README names scripts that it lacks.
 
 ## Operation (issue 36)
 
-Parts 1 to 3 are built. The container file was not built, and the dashboard not opened in Grafana.
-Rolling upgrades are not started. Every build calls itself `0.1.0-SNAPSHOT`, so `--version` cannot tell two apart.
+All four parts are built. A [rolling upgrade](rolling-upgrades.md), its rollback and its finalization refused nothing at 20,000/s on 3 nodes, in one run of 36cc4423. It was not run on 40.
+The runbook's installation was tested at 300 requests/s. The container file was not built, and the dashboard not opened in Grafana.
+
+Next: `upgrade wait` should wait until the leaders have returned.
 
 ## The final check and the manual (issue 37)
 
-- The docs have grown with each feature; half their size is not reached. `faults.md` has figures of commits before 174a0edb.
-- The module for values and schemas, and the single fault injector, are not started. Most known issues lack a test that is expected to fail.
-- The older regression script for histories needs its `Outcome.Refused` pattern ported, and its checker rejects the documented `decoding_error` and a refused key that later commits. No script was rerun on format 7.
-- An independent test of 15.2 million requests and 132 faults, 2.6 million of them on e8de90f3, found no loss. It had no partitions, TLS, power loss, five replicas or `recover`, and ten of its 17 runs had lowered triggers.
-- No review has covered provisional plans together with shares or added shards, except by random seeds.
-- The only real-process scenario that catches a local read without a confirmed term is not in the repository; [a trial](format-6-trial.md) describes it.
-- `ContextUnits`, `Transaction`, `Attempt`, `Event`, `ShardClient` and `ClusterRouter` are over 500 lines. CI takes about 20 minutes.
+- [The independent check](final-check.md) found one wrong answer, fixed in 5100436a. Its 30-minute run passed both checkers, but refused 7% on shared cores. It saw no spreading or counter split.
+- [135 of 164 regression scripts](regression-scripts.md) ran, on a busy machine. None showed a regression.
+- 100,000 seeds of nine workloads, each from 8000001, ran on 5100436a, and four failed. `graph` 8006332 divided by zero when shards were added while no node was active, which is fixed.
+  `quotas` 8005318, 8007029 and 8009744 exhaust the checker's 2 million search states. With a higher limit, it finds a valid order for each within 4.1 million. The limit is unchanged, so they still fail.
+- The main job passed under a pause, a kill and a partition. The 200-node run has no figure of the final code here.
+- At a load average of over 100 on 32 cores, two tests failed. `StorageLimitIT` had `unknown` outcomes, as it did in one of four runs of f4ff6fdf. The fault of `HotLeaderFaultIT` came too late, since its commands took 17 s. Neither test was changed.
+- The docs are 194 KB, from 319; the goal was about 122. Five known issues have no test that is expected to fail.
+- The chaos tool and the check share `tenure-faults`. The benchmarks keep their own launcher and faults, which work from outside on any release.
+- `ContextUnits`, `Transaction`, `Attempt`, `Event`, `ShardClient` and `ClusterRouter` are still long.
