@@ -45,6 +45,10 @@ public final class CodeBundle {
     return digest;
   }
 
+  public int getByteCount() {
+    return bytes.length;
+  }
+
   byte[] getBytes() {
     return bytes;
   }

@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.Node;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.shard.ShardHost;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
@@ -41,6 +42,8 @@ public final class DeploymentService {
   public static final String LOAD_FAILURE_PREFIX = ApplicationCache.LOAD_FAILURE_PREFIX;
 
   private static final Logger LOG = LoggerFactory.getLogger(DeploymentService.class);
+  private static final String INSTALLATION_PROBLEM =
+      "the application is not installed on this node's shards yet";
   private static final long STARTUP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -53,8 +56,7 @@ public final class DeploymentService {
   private boolean isRecording;
 
   /** Why the node is not ready. Once null, it stays null. */
-  private @Nullable String startupProblem =
-      "the application is not installed on this node's shards yet";
+  private @Nullable String startupProblem = INSTALLATION_PROBLEM;
 
   private DeploymentService(Environment environment, Node node, VersionedRunner runner) {
     this.environment = environment;
@@ -134,7 +136,14 @@ public final class DeploymentService {
     if (isKnown && host.getLeader(shard) != null && !installingShards.get(shard)) {
       installingShards.set(shard);
       host.submitSystemEvent(
-          shard, DeploymentEvents.encodeInstall(), _ -> installingShards.clear(shard));
+          shard,
+          DeploymentEvents.encodeInstall(),
+          reply -> {
+            installingShards.clear(shard);
+            if (startupProblem != null && reply.status() == Reply.Status.REFUSED) {
+              startupProblem = INSTALLATION_PROBLEM + ": " + AdminResult.ofReply(reply).getText();
+            }
+          });
     }
   }
 

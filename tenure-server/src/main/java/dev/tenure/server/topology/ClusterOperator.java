@@ -13,6 +13,7 @@ import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.node.DataCommands;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.node.NodeStatus;
+import dev.tenure.core.placement.MapEdits;
 import dev.tenure.core.unit.ContextKey;
 import java.io.IOException;
 import java.time.Duration;
@@ -144,6 +145,17 @@ public final class ClusterOperator {
 
   /** Raises the number of shards to {@code shardCount}, and returns a map in which all are open. */
   public ClusterMap addShards(int shardCount, Duration timeout) throws IOException {
+    ClusterStatus current = fetchStatus();
+    if (shardCount > current.map().getShardCount()) {
+      ClusterMap grownMap;
+      try {
+        grownMap = MapEdits.addShards(current.map(), shardCount);
+      } catch (IllegalArgumentException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+      ApplicationStorage.requireRoomForShards(
+          current, grownMap, Deployments.downloadBundle(session).length);
+    }
     editMap(new MapEditRequest.AddShards(shardCount));
     return awaitStatus(
             "the start of the shards",

@@ -56,6 +56,15 @@ public final class Deployments {
   /** Runs {@link Deployer#deployBundle} to its end. */
   public static ApplicationVersion deployBundle(
       AdminSession session, CodeBundle bundle, Confirmations confirmations) throws IOException {
+    try {
+      ApplicationStorage.requireRoomForDeployment(
+          new ClusterOperator(session).fetchStatus(), bundle.getByteCount());
+    } catch (IOException e) {
+      // The shards have their copies of the current application.
+      if (!fetchVersion(session).digest().equals(bundle.getDigest())) {
+        throw e;
+      }
+    }
     ApplicationVersion version =
         awaitResult(createDeployer(session).deployBundle(bundle, confirmations));
     loadStoredVersion(session);
@@ -81,14 +90,17 @@ public final class Deployments {
 
   /** Loads the schema of the application that the cluster runs. */
   public static Schema downloadSchema(AdminSession session) throws IOException {
+    return ApplicationDownload.loadSchema(
+        downloadBundle(session), ApplicationLoader::loadClassFiles);
+  }
+
+  static byte[] downloadBundle(AdminSession session) throws IOException {
     // No application has this pin, so only the leader answers.
     Message arguments = writer -> writer.writeInt(0).writeLong(0);
-    byte[] bundle =
-        session
-            .sendToLeader(0, ApplicationDownload.COMMAND, arguments, EVENT_TIMEOUT)
-            .join()
-            .getBodyOrThrow();
-    return ApplicationDownload.loadSchema(bundle, ApplicationLoader::loadClassFiles);
+    return session
+        .sendToLeader(0, ApplicationDownload.COMMAND, arguments, EVENT_TIMEOUT)
+        .join()
+        .getBodyOrThrow();
   }
 
   private static Deployer createDeployer(AdminSession session) throws IOException {

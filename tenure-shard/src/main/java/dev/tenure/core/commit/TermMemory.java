@@ -101,6 +101,11 @@ public final class TermMemory {
     return node.storage.getLimitBytes();
   }
 
+  /** Returns the node's storage limit divided equally among its replicas. */
+  public long getStorageBytesPerReplica() {
+    return node.storage.getLimitBytesPerReplica();
+  }
+
   long getMaxPreparedBytes() {
     return node.maxPreparedBytes;
   }

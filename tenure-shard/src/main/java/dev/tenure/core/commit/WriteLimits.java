@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.store.StorageLevel;
+import dev.tenure.core.store.StorageMeter;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
@@ -17,6 +18,7 @@ import dev.tenure.core.unit.UnitKeys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Measures what a plan writes, and decides whether the log and the store have room for it. */
@@ -31,6 +33,16 @@ public final class WriteLimits {
 
   private static final int SMALL_VALUE_BYTES = 16;
   private static final int SMALL_PART_BYTES = 8 << 10;
+
+  /** A small assignment to an indexed field moves its entry to another shard. */
+  private static final int SMALL_INDEX_CHANGE_BYTES = 512;
+
+  /**
+   * The tables of deployments, migrations and tokens. Those commands may free space or revoke
+   * access, and each replaces what the previous one stored.
+   */
+  private static final Set<ContextKey> COMMAND_TABLES =
+      Set.of(SystemContexts.APPLICATION, SystemContexts.MIGRATIONS, SystemContexts.TOKENS);
 
   private WriteLimits() {}
 
@@ -100,35 +112,52 @@ public final class WriteLimits {
     return claim.getEffectTag() == EffectTag.ADD ? COUNTER_BYTES : 0;
   }
 
+  /** Returns by how much {@code contexts} grow a shard at {@code level} beyond what they may. */
   private static long computeGrowth(
       LeaderTerm leader, List<ContextClaims> contexts, StorageLevel level) {
-    UnitStore store = leader.getStore();
     long growthBytes = 0;
     for (ContextClaims claims : contexts) {
-      ContextKey context = claims.context();
-      // The other system contexts have limits of their own.
-      if (SystemContexts.isSharedTable(context)
-          && !context.equals(SystemContexts.OUTBOX)
-          && !context.equals(SystemContexts.DEAD_LETTERS)) {
-        continue;
+      // The higher levels limit the outcomes, because every deletion has one too.
+      if (claims.hasEffect() && !claims.context().equals(SystemContexts.OUTCOMES)) {
+        long addedBytes = computeGrowth(leader, claims, level);
+        boolean isAllowed = addedBytes <= getAllowedGrowth(leader, claims.context(), level);
+        growthBytes += isAllowed ? Math.min(addedBytes, 0) : addedBytes;
       }
-      for (Claim claim : claims.claims()) {
-        if (claim.hasEffect() && !isRuntimeMetadata(leader, context, claim)) {
-          byte[] stored = store.getValue(context, claim.key());
-          byte[] written =
-              claim.effect() instanceof Effect.Add add
-                  ? CounterCodec.encode(CounterCodec.decode(stored) + add.delta())
-                  : Effect.applyTo(claim.effect(), stored);
-          long addedBytes = measureUnit(claim.key(), written) - measureUnit(claim.key(), stored);
-          boolean isSmallAssignment =
-              written != null
-                  && written.length <= SMALL_VALUE_BYTES
-                  && (stored != null || UnitKeys.hasPrefix(claim.key(), UnitKeys.FIELDS));
-          growthBytes +=
-              isSmallAssignment && level == StorageLevel.FULL
-                  ? Math.min(addedBytes, 0)
-                  : addedBytes;
-        }
+    }
+    return growthBytes;
+  }
+
+  /** Returns by how much one event may grow {@code context} on a full shard. */
+  private static long getAllowedGrowth(LeaderTerm leader, ContextKey context, StorageLevel level) {
+    if (context.equals(SystemContexts.INDEXES)) {
+      return level == StorageLevel.FULL ? SMALL_INDEX_CHANGE_BYTES : 0;
+    } else if (context.equals(SystemContexts.APPLICATION)
+        && leader.getShard() >= leader.getLinks().getShardLayout().openShardCount()) {
+      // No replica is moved off a full node until the added shards have the application.
+      return Long.MAX_VALUE;
+    }
+    return COMMAND_TABLES.contains(context)
+        ? leader.getMemory().getStorageBytesPerReplica() / StorageMeter.RESERVE_DIVISOR
+        : 0;
+  }
+
+  private static long computeGrowth(LeaderTerm leader, ContextClaims claims, StorageLevel level) {
+    ContextKey context = claims.context();
+    long growthBytes = 0;
+    for (Claim claim : claims.claims()) {
+      if (claim.hasEffect() && !isRuntimeMetadata(leader, context, claim)) {
+        byte[] stored = leader.getStore().getValue(context, claim.key());
+        byte[] written =
+            claim.effect() instanceof Effect.Add add
+                ? CounterCodec.encode(CounterCodec.decode(stored) + add.delta())
+                : Effect.applyTo(claim.effect(), stored);
+        long addedBytes = measureUnit(claim.key(), written) - measureUnit(claim.key(), stored);
+        boolean isSmallAssignment =
+            written != null
+                && written.length <= SMALL_VALUE_BYTES
+                && (stored != null || UnitKeys.hasPrefix(claim.key(), UnitKeys.FIELDS));
+        growthBytes +=
+            isSmallAssignment && level == StorageLevel.FULL ? Math.min(addedBytes, 0) : addedBytes;
       }
     }
     return growthBytes;

@@ -5,6 +5,10 @@ import dev.tenure.core.environment.ProcessTally;
 
 /** Sums the heap that the {@link UnitStore}s of all loops of one node occupy. Event loop only. */
 public final class StorageMeter {
+  /** A full node still has this part of its limit for the commands that may free space. */
+  public static final int RESERVE_DIVISOR = 8;
+
+  private final ProcessResources process;
   private final long limitBytes;
   private final long warningBytes;
   private final Runnable onNearlyFull;
@@ -13,6 +17,7 @@ public final class StorageMeter {
 
   /** {@code onNearlyFull} runs within each write that leaves the level above normal. */
   public StorageMeter(ProcessResources process, long limitBytes, Runnable onNearlyFull) {
+    this.process = process;
     this.usage = process.createTally(ProcessResources.MemoryUse.REPLICAS);
     this.outcomeUsage = process.createTally(ProcessResources.MemoryUse.OUTCOMES);
     this.limitBytes = limitBytes;
@@ -27,6 +32,11 @@ public final class StorageMeter {
 
   public long getLimitBytes() {
     return limitBytes;
+  }
+
+  /** Returns the limit divided equally among the node's replicas. */
+  public long getLimitBytesPerReplica() {
+    return limitBytes / Math.max(1, process.getReplicaCount());
   }
 
   public long getUsedBytes() {
@@ -47,6 +57,10 @@ public final class StorageMeter {
     return Math.min(excessBytes, outcomeBytes) < limitBytes / 4
         ? StorageLevel.OUTCOMES_FULL
         : StorageLevel.EXHAUSTED;
+  }
+
+  void addReplicas(int count) {
+    process.addReplicas(count);
   }
 
   void addBytes(long addedBytes, long addedOutcomeBytes) {

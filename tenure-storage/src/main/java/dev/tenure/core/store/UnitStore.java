@@ -55,6 +55,7 @@ public final class UnitStore implements UnitReader {
     this.sharedTable = new SharedTable(table);
     this.records = new ProtocolRecords(layout);
     this.outcomes = new OutcomeUnits(table);
+    meter.addReplicas(1);
   }
 
   /** Returns a cursor for several reads of {@code context}, which need not exist. */
@@ -231,6 +232,7 @@ public final class UnitStore implements UnitReader {
   /** Stops counting this store against its node's limit, because its replica was removed. */
   public void detachMeter() {
     meter.addBytes(-meteredBytes, -meteredOutcomeBytes);
+    meter.addReplicas(-1);
     meter = StorageMeter.createUnlimited();
   }
 

@@ -1,6 +1,7 @@
 package dev.tenure.core.environment;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -21,6 +22,7 @@ public final class ProcessResources {
   private final int loopCount;
   private final List<AtomicLong> totalsBytes =
       Stream.generate(AtomicLong::new).limit(MemoryUse.values().length).toList();
+  private final AtomicInteger replicaCount = new AtomicInteger();
   private final EventLog eventLog;
 
   /** Creates the resources of a process that logs nothing about its events. */
@@ -39,6 +41,16 @@ public final class ProcessResources {
 
   public int getLoopCount() {
     return loopCount;
+  }
+
+  /** Returns the number of the replicas of shards on all loops. */
+  public int getReplicaCount() {
+    return replicaCount.get();
+  }
+
+  /** Counts {@code count} new replicas, or removed ones if it is negative. */
+  public void addReplicas(int count) {
+    replicaCount.addAndGet(count);
   }
 
   /** Returns a new part of the count of {@code use}, for one loop. */
