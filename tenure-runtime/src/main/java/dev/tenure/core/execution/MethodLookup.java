@@ -5,8 +5,13 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.value.IdTable;
 import dev.tenure.core.value.ValueType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +21,27 @@ import org.jspecify.annotations.Nullable;
 final class MethodLookup {
   private final ApplicationCatalog catalog;
   private final IdTable<List<FormerCall>> formerCallsByMethodId;
+  private final Map<Integer, List<FormerCall>> formerCallsBySuccessorId;
 
   MethodLookup(ApplicationCatalog catalog, List<FormerCall> formerCalls) {
     this.catalog = catalog;
     this.formerCallsByMethodId =
         new IdTable<>(formerCalls.stream().collect(Collectors.groupingBy(FormerCall::methodId)));
+    this.formerCallsBySuccessorId =
+        formerCalls.stream().collect(Collectors.groupingBy(FormerCall::successorId));
+  }
+
+  /**
+   * Returns the ids that {@code method} of {@code type} can have had in any version: in each
+   * supertype, and in those that deployments have removed.
+   */
+  SortedSet<Integer> listEquivalentIds(Class<?> type, MethodModel method) {
+    int id = method.computeId(type);
+    SortedSet<Integer> ids = new TreeSet<>(List.of(id));
+    formerCallsBySuccessorId.getOrDefault(id, List.of()).forEach(call -> ids.add(call.methodId()));
+    Stream.concat(Stream.ofNullable(type.getSuperclass()), Arrays.stream(type.getInterfaces()))
+        .forEach(supertype -> ids.addAll(listEquivalentIds(supertype, method)));
+    return ids;
   }
 
   /**

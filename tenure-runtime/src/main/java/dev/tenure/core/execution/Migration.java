@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each hash shard stores its {@link Progress} and its <em>pending calls</em> in {@link
  * SystemContexts#MIGRATIONS}. One event advances the progress past some contexts and adds their
  * pending calls. The event that makes a call deletes it, so no interruption repeats or skips one.
+ *
+ * <p>A migration is identified by its class and its method's stored signature. A method's id also
+ * depends on the declaring class, so the state stays under the id with which it was first stored.
  */
 public record Migration(int rootId, int classId, int methodId) {
   /** The most pending calls of one shard. */
@@ -34,11 +37,15 @@ public record Migration(int rootId, int classId, int methodId) {
    * How far a shard has got.
    *
    * @param passNumber distinguishes repetitions of the whole migration; 0 before the first
-   * @param position null after the shard's last context
+   * @param position {@link #END} after the shard's last context, and null once a command has seen
+   *     every call of the pass commit on all shards
    * @param contextCount the contexts of this pass before {@code position}
    */
   public record Progress(int passNumber, @Nullable ScanPosition position, long contextCount) {
     public static final Progress NONE = new Progress(0, null, 0);
+
+    /** Stands for the end of a shard's contexts. No scan starts from it. */
+    public static final ScanPosition END = new ScanPosition(0xFFFF_FFFFL, null);
 
     public static Progress readFrom(ByteReader reader) {
       return new Progress(
@@ -103,16 +110,19 @@ public record Migration(int rootId, int classId, int methodId) {
       throw new IllegalArgumentException(
           "expected at most " + MAX_PENDING_COUNT + " ids, got " + step.ids().size());
     }
-    Migration migration = step.migration();
     ContextUnits units = openUnits(table);
-    byte[] stored = units.readUnit(migration.createKey(PROGRESS_INDEX));
-    Progress progress = stored == null ? Progress.NONE : Progress.readFrom(new ByteReader(stored));
+    Migration migration = step.migration().resolveStoredMigration(units, table.getCatalog());
+    Progress progress = migration.readProgress(units);
     List<PendingCall> calls = migration.readPendingCalls(units);
+    if (!calls.isEmpty() && progress.position() == null) {
+      // Format 8 ends a pass in the step that adds its last calls.
+      progress = new Progress(progress.passNumber(), Progress.END, progress.contextCount());
+      migration.writeProgress(units, progress);
+    }
     if (!calls.isEmpty() || !progress.equals(step.expected()) || progress.equals(step.next())) {
       return new State(progress, calls);
     }
-    units.writeUnit(
-        migration.createKey(PROGRESS_INDEX), step.next().writeTo(new ByteWriter()).toByteArray());
+    migration.writeProgress(units, step.next());
     for (String id : step.ids()) {
       PendingCall call = new PendingCall(PROGRESS_INDEX + 1 + calls.size(), id);
       units.writeUnit(migration.createKey(call.index()), encodeCall(call));
@@ -127,21 +137,55 @@ public record Migration(int rootId, int classId, int methodId) {
    */
   @Nullable Invocation takeCall(PendingCall call, ContextTable table) {
     ContextUnits units = openUnits(table);
-    if (!Arrays.equals(units.readUnit(createKey(call.index())), encodeCall(call))) {
+    byte[] key = resolveStoredMigration(units, table.getCatalog()).createKey(call.index());
+    if (!Arrays.equals(units.readUnit(key), encodeCall(call))) {
       return null;
     }
-    units.deleteUnit(createKey(call.index()));
+    units.deleteUnit(key);
     Schema schema = table.getCatalog().getSchema();
-    ClassModel model = schema.findClass(classId);
-    MethodModel method = schema.findMethod(methodId);
-    if (model == null || method == null) {
-      throw new IllegalArgumentException(
-          "a deployment has removed the migration's class or method");
-    }
     ContextKey target = new ContextKey(rootId, call.id());
-    return model.getType().isInstance(table.findContext(target))
-        ? Invocation.ofCall(target, method, new byte[0])
+    return requireDeployed(schema.findClass(classId))
+            .getType()
+            .isInstance(table.findContext(target))
+        ? Invocation.ofCall(target, requireDeployed(schema.findMethod(methodId)), new byte[0])
         : null;
+  }
+
+  /**
+   * Returns this migration with the method id under which {@code units} have its state. Format 8
+   * can have several states, of which the latest pass counts, and then that of {@link #methodId}.
+   */
+  private Migration resolveStoredMigration(ContextUnits units, ApplicationCatalog catalog) {
+    ClassModel model = requireDeployed(catalog.getSchema().findClass(classId));
+    MethodModel method = requireDeployed(catalog.getSchema().findMethod(methodId));
+    Migration latest = this;
+    int latestPassNumber = readProgress(units).passNumber();
+    for (int id : catalog.getMethods().listEquivalentIds(model.getType(), method)) {
+      Migration candidate = new Migration(rootId, classId, id);
+      int passNumber = candidate.readProgress(units).passNumber();
+      if (passNumber > latestPassNumber) {
+        latest = candidate;
+        latestPassNumber = passNumber;
+      }
+    }
+    return latest;
+  }
+
+  private static <T> T requireDeployed(@Nullable T declaration) {
+    if (declaration == null) {
+      throw new IllegalArgumentException(
+          "a deployment has removed or moved the migration's class or method");
+    }
+    return declaration;
+  }
+
+  private Progress readProgress(ContextUnits units) {
+    byte[] stored = units.readUnit(createKey(PROGRESS_INDEX));
+    return stored == null ? Progress.NONE : Progress.readFrom(new ByteReader(stored));
+  }
+
+  private void writeProgress(ContextUnits units, Progress progress) {
+    units.writeUnit(createKey(PROGRESS_INDEX), progress.writeTo(new ByteWriter()).toByteArray());
   }
 
   ByteWriter writeTo(ByteWriter writer) {

@@ -53,13 +53,7 @@ final class MigrateCommand implements Callable<Integer> {
   }
 
   private void runMigration(Migrator migrator) throws IOException {
-    boolean hasRun;
-    try {
-      hasRun = migrator.migrateContexts(isRepeated, new CountReporter()::reportCount);
-    } catch (IOException e) {
-      throw new IOException(
-          e.getMessage() + "\nThe migration is unfinished. The same command resumes it.", e);
-    }
+    boolean hasRun = migrator.migrateContexts(isRepeated, new CountReporter()::reportCount);
     System.out.printf(
         hasRun
             ? "Called %s on %d contexts.%n"

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drives a {@link Migration} in the calling thread, in rounds of one step on every shard. It keeps
- * nothing that the next process would need.
+ * nothing that the next process would need. A round of its own ends the pass, after every call has
+ * committed, so a command that is interrupted before that leaves an unfinished pass.
  */
 public final class Migrator {
   /** How many rounds in a row may fail on one shard. */
@@ -43,6 +44,11 @@ public final class Migrator {
   private final Migration migration;
   private final int concurrency;
   private final List<ShardState> shards;
+
+  private interface StepFactory {
+    /** Returns null if the shard needs no further step. */
+    Migration.@Nullable Step createStep(ShardState state) throws IOException;
+  }
 
   private static final class ShardState {
     final int shard;
@@ -101,40 +107,58 @@ public final class Migrator {
    *
    * @param listener receives {@link #countContexts} after each round
    * @return false if the last pass had finished, and no other was started
-   * @throws IOException if a call throws, or a shard keeps failing
+   * @throws IOException if a call throws, or a shard keeps failing. Its message says how to go on
    */
   public boolean migrateContexts(boolean isRepeated, LongConsumer listener) throws IOException {
-    // No shard is behind pass 0, so this only reads the progress and makes the pending calls.
-    runPass(0, _ -> {}, /* advances= */ false);
-    int lastPass =
-        shards.stream().mapToInt(state -> state.progress.passNumber()).max().orElseThrow();
-    boolean isFinished = shards.stream().allMatch(state -> hasFinished(state, lastPass));
-    if (isFinished && lastPass > 0 && !isRepeated) {
-      return false;
+    int passNumber;
+    try {
+      // This only reads the progress and makes the pending calls.
+      runRounds(_ -> null, _ -> {});
+      int lastPass = getLastPassNumber();
+      boolean isFinished = shards.stream().allMatch(state -> hasFinished(state, lastPass));
+      if (isFinished && lastPass > 0 && !isRepeated) {
+        return false;
+      }
+      passNumber = isFinished ? lastPass + 1 : lastPass;
+      runRounds(state -> createCallStep(state, passNumber), listener);
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage() + "\nThe migration is unfinished. The same command resumes it.", e);
     }
-    runPass(isFinished ? lastPass + 1 : lastPass, listener, /* advances= */ true);
+    try {
+      runRounds(state -> createFinalStep(state, passNumber), _ -> {});
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage()
+              + "\nEvery context has had its call. To record that, run the command without --again.",
+          e);
+    }
     return true;
+  }
+
+  private int getLastPassNumber() {
+    return shards.stream().mapToInt(state -> state.progress.passNumber()).max().orElseThrow();
   }
 
   /** Returns how many contexts the last pass has reached, in this process and earlier ones. */
   public long countContexts() {
-    int lastPass =
-        shards.stream().mapToInt(state -> state.progress.passNumber()).max().orElseThrow();
+    int lastPass = getLastPassNumber();
     return shards.stream()
         .filter(state -> state.progress.passNumber() == lastPass)
         .mapToLong(state -> state.progress.contextCount())
         .sum();
   }
 
-  private void runPass(int passNumber, LongConsumer listener, boolean advances) throws IOException {
+  private void runRounds(StepFactory factory, LongConsumer listener) throws IOException {
     while (true) {
       Map<ShardState, Migration.Step> steps = new LinkedHashMap<>();
       for (ShardState state : shards) {
-        if (!state.isCurrent) {
-          steps.put(
-              state, new Migration.Step(migration, state.progress, state.progress, List.of()));
-        } else if (advances && !hasFinished(state, passNumber)) {
-          steps.put(state, createStep(state, passNumber));
+        Migration.Step step =
+            state.isCurrent
+                ? factory.createStep(state)
+                : new Migration.Step(migration, state.progress, state.progress, List.of());
+        if (step != null) {
+          steps.put(state, step);
         }
       }
       if (steps.isEmpty()) {
@@ -145,11 +169,22 @@ public final class Migrator {
     }
   }
 
-  private Migration.Step createStep(ShardState state, int passNumber) throws IOException {
+  private Migration.@Nullable Step createFinalStep(ShardState state, int passNumber) {
+    Progress next = new Progress(passNumber, null, state.progress.contextCount());
+    return hasFinished(state, passNumber)
+        ? null
+        : new Migration.Step(migration, state.progress, next, List.of());
+  }
+
+  private Migration.@Nullable Step createCallStep(ShardState state, int passNumber)
+      throws IOException {
     Progress start =
         state.progress.passNumber() < passNumber
             ? new Progress(passNumber, ScanPosition.START, 0)
             : state.progress;
+    if (hasFinished(state, passNumber) || Progress.END.equals(start.position())) {
+      return null;
+    }
     ScanResult listed = state.listed;
     if (listed == null) {
       try {
@@ -164,7 +199,9 @@ public final class Migrator {
     List<String> laterIds = listed.ids().subList(ids.size(), listed.ids().size());
     state.listed = laterIds.isEmpty() ? null : new ScanResult(laterIds, List.of(), listed.next());
     ScanPosition next =
-        laterIds.isEmpty() ? listed.next() : ScanPosition.createAfter(ids.getLast());
+        laterIds.isEmpty()
+            ? Objects.requireNonNullElse(listed.next(), Progress.END)
+            : ScanPosition.createAfter(ids.getLast());
     return new Migration.Step(
         migration,
         state.progress,

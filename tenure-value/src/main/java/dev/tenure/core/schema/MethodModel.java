@@ -48,9 +48,7 @@ public final class MethodModel {
   /** Throws {@link InvalidValueException} if a parameter or the result is not a value. */
   MethodModel(Executable executable, ValueCodecs codecs) {
     this.executable = executable;
-    this.id =
-        StoredNames.computeId(
-            StoredNames.getStoredName(executable.getDeclaringClass()) + "." + getStoredSignature());
+    this.id = computeId(executable.getDeclaringClass());
     CallShape shape = computeShape();
     this.fingerprint = Fingerprints.computeFingerprint(shape, listParameterNames());
     this.resultTypeHash = Fingerprints.computeResultTypeHash(shape);
@@ -64,6 +62,12 @@ public final class MethodModel {
     this.exceptionCodec = new ExceptionCodec(codecs);
     parameterCodecs.forEach(TypeSurvey::of);
     this.resultContextClasses = TypeSurvey.of(resultCodec).listDeclaredContextClasses();
+  }
+
+  /** Returns the id that this method has if {@code declaringClass} declares it. */
+  public int computeId(Class<?> declaringClass) {
+    return StoredNames.computeId(
+        StoredNames.getStoredName(declaringClass) + "." + getStoredSignature());
   }
 
   /** Returns the shape of the declaration, in which type variables stand for their bounds. */
