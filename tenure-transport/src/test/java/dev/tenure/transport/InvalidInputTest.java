@@ -160,7 +160,7 @@ class InvalidInputTest {
     try (RawConnection connection = new RawConnection(role).sendOldHello(role)) {
       assertThat(connection.readFinalError())
           .startsWith(
-              expectedName + " has a build of version 7, and the cluster requires version 8");
+              expectedName + " has a build of version 7, and the cluster requires version 9");
     }
   }
 

@@ -144,7 +144,7 @@ class DataDirectoryTest {
       directory.upgradeFormat(ClusterVersion.OLDEST);
     }
 
-    assertThat(parent.toFile().list()).containsOnly("format-8");
+    assertThat(parent.toFile().list()).containsOnly("format-9");
   }
 
   @ParameterizedTest

@@ -191,10 +191,10 @@ class FileDiskTest {
 
   @Test
   void refusesDirectoryOfAnotherFormatVersion() throws IOException {
-    Files.createFile(directory.resolve("format-9"));
+    Files.createFile(directory.resolve("format-10"));
     assertThatIOException()
         .isThrownBy(() -> new FileDisk(directory, address, loop, new Counters()))
-        .withMessageContaining("has format-9, and this version reads only format-1 to format-8");
+        .withMessageContaining("has format-10, and this version reads only format-1 to format-9");
   }
 
   private void createSegment() throws Exception {

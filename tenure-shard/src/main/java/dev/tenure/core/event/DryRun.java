@@ -58,7 +58,8 @@ public final class DryRun {
             input.randomSeed(),
             input.stepBudget(),
             input.isShort(),
-            input.isOnEventLoop());
+            input.isOnEventLoop(),
+            input.activeVersion());
     try {
       return explainResult(runner, call, view, runner.runEvent(call, view));
     } catch (CacheMissException _) {

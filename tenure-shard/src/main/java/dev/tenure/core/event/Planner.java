@@ -392,7 +392,8 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
         randomSeed,
         isOnEventLoop() && spec.handedDownFor() != null ? ANCHORED_LOOP_STEPS : stepBudget,
         /* isShort= */ stepBudget == EVENT_LOOP_STEPS,
-        isOnEventLoop());
+        isOnEventLoop(),
+        events.nodeState.getActiveVersion());
   }
 
   private void handleResult(RunResult result, PlanningView runView, Consumer<RunResult> onResult) {

@@ -109,6 +109,7 @@ public final class ShardHost {
         shard -> environment.scheduler().runBeforeFlush(() -> onLeaderChanged(shard)));
     router.addLayoutListener(links::setShardLayout);
     router.addLayoutListener(nodeState::setShardLayout);
+    router.addActiveVersionListener(nodeState::setActiveVersion);
   }
 
   public ShardLayout getShardLayout() {

@@ -1,5 +1,6 @@
 package dev.tenure.core.cache;
 
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.store.StoreLayout;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
@@ -14,6 +15,7 @@ public final class NodeState {
   private final UnitCache cache;
   private final boolean isPlacedByOwnership;
   private volatile ShardLayout shardLayout;
+  private volatile int activeVersion = ClusterVersion.LATEST;
   private volatile int[] ledShards = {};
   private volatile boolean hasRecoveredShard;
 
@@ -36,6 +38,15 @@ public final class NodeState {
 
   public ShardLayout getShardLayout() {
     return shardLayout;
+  }
+
+  /** Returns the newest {@link ClusterVersion} whose formats this node may send and store. */
+  public int getActiveVersion() {
+    return activeVersion;
+  }
+
+  public void setActiveVersion(int version) {
+    activeVersion = version;
   }
 
   /** Records added shards. The constructor's {@code shardCount} stays that of the hash shards. */

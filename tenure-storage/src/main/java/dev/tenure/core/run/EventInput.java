@@ -1,5 +1,6 @@
 package dev.tenure.core.run;
 
+import dev.tenure.core.map.ClusterVersion;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 
@@ -13,6 +14,7 @@ import java.time.temporal.ChronoUnit;
  * @param stepBudget how many steps the run may take
  * @param isShort whether the run must end before any call of unbounded duration
  * @param isOnEventLoop whether the view cannot change during the run, which is then also short
+ * @param activeVersion the newest {@link ClusterVersion} whose formats the run may write
  */
 public record EventInput(
     Origin origin,
@@ -21,14 +23,15 @@ public record EventInput(
     long randomSeed,
     long stepBudget,
     boolean isShort,
-    boolean isOnEventLoop) {
+    boolean isOnEventLoop,
+    int activeVersion) {
   /** A follow-up that exhausts this step budget becomes a dead letter. */
   public static final long MAX_FOLLOW_UP_STEPS = 100_000_000;
 
   /** How long a follow-up's try with that step budget may last, with its renewed deadlines. */
   public static final long MAX_FOLLOW_UP_DURATION_NS = 300_000_000_000L;
 
-  /** Creates the input of a short run on the event loop, or of a long one on a worker. */
+  /** Creates the input of a short or long run whose plan no node of an older build receives. */
   public EventInput(
       Origin origin,
       byte[] payload,
@@ -43,7 +46,8 @@ public record EventInput(
         randomSeed,
         stepBudget,
         /* isShort= */ isOnEventLoop,
-        isOnEventLoop);
+        isOnEventLoop,
+        ClusterVersion.LATEST);
   }
 
   public Instant getTime() {

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /**
- * The launcher and jars of 3b05906e, the build of version 7, which {@code
+ * The launcher and jars of 3c12e536, the build of version 8, which {@code
  * scripts/write-previous-build} archived.
  */
 final class PreviousBuild {

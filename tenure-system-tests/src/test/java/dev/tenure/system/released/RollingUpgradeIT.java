@@ -74,19 +74,19 @@ class RollingUpgradeIT {
     restartNode(cluster.getNode(1), newHome);
     restartNode(first, oldHome);
     restartNode(last, newHome);
-    assertFinalizationIsRefused("node " + first.getAddress() + " has a build of version 7");
+    assertFinalizationIsRefused("node " + first.getAddress() + " has a build of version 8");
 
     upgrade.awaitSafeStop(TIMEOUT);
     cluster.stopNode(first);
     assertFinalizationIsRefused("node " + first.getAddress() + " does not answer");
     startNodes(newHome);
     assertThat(runTenure(0, "upgrade", "finalize", "--cluster", cluster.getDescriptorFile()))
-        .contains("The active version is 8.");
-    assertThat(new ClusterOperator(session).fetchStatus().map().activeVersion()).isEqualTo(8);
+        .contains("The active version is 9.");
+    assertThat(new ClusterOperator(session).fetchStatus().map().activeVersion()).isEqualTo(9);
 
     Polling.waitUntil(
-        "the directory has format 8",
-        () -> Files.exists(last.getDataDirectory().resolve("format-8")));
+        "the directory has format 9",
+        () -> Files.exists(last.getDataDirectory().resolve("format-9")));
     upgrade.awaitSafeStop(TIMEOUT);
     cluster.stopNode(last);
     assertOldNodeCannotRejoin(last);
@@ -104,11 +104,11 @@ class RollingUpgradeIT {
   }
 
   private void assertOldNodeCannotRejoin(LocalNode node) throws Exception {
-    assertThatIOException().isThrownBy(() -> startNodes(oldHome)).withMessageContaining("format-8");
+    assertThatIOException().isThrownBy(() -> startNodes(oldHome)).withMessageContaining("format-9");
 
     node.wipeData();
     runWithHome(oldHome, () -> cluster.launchNodes(List.of(node)));
-    String expectedReason = "has a build of version 7, and the cluster requires version 8";
+    String expectedReason = "has a build of version 8, and the cluster requires version 9";
     Polling.waitUntil(
         "the old node is refused",
         () -> Files.readString(node.getLogFile()).contains(expectedReason));

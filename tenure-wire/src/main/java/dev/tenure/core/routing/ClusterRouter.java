@@ -159,6 +159,12 @@ public final class ClusterRouter implements ShardRouter {
     addMapListener(newMap -> listener.accept(newMap.shardLayout()));
   }
 
+  @Override
+  public void addActiveVersionListener(IntConsumer listener) {
+    listener.accept(getMap().activeVersion());
+    addMapListener(newMap -> listener.accept(newMap.activeVersion()));
+  }
+
   /** Sets the listener that receives each replica that has not answered a query of a search. */
   public void setSuspicionListener(Consumer<Address> listener) {
     suspicionListener = listener;

@@ -22,6 +22,9 @@ public interface ShardRouter {
   /** Calls {@code listener} whenever a client's router refreshes its map, every few seconds. */
   default void setRefreshListener(Runnable listener) {}
 
+  /** Calls {@code listener} with the current active version, and with that of each later map. */
+  default void addActiveVersionListener(IntConsumer listener) {}
+
   /** Returns the nodes that are known to have a replica of {@code shard}. */
   default List<Address> getHosts(int shard) {
     return List.of();
