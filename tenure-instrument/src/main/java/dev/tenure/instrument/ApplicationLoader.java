@@ -144,9 +144,11 @@ public final class ApplicationLoader {
     InvalidApplicationException.throwIfAny(selection.findViolations());
     List<String> initializationOrder =
         InitializationOrder.sortClasses(selection.hierarchy(), selection.layout());
+    AccessAnalysis access = new AccessAnalysis(selection.hierarchy(), selection.layout());
     return new LoadedApplication(
         new ApplicationRewriter(selection, oversizedMethods).rewriteClasses(),
         initializationOrder,
-        selection.reachability());
+        selection.reachability(),
+        access);
   }
 }

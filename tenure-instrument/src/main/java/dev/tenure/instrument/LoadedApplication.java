@@ -20,12 +20,15 @@ final class LoadedApplication implements ApplicationCode {
   private final ApplicationClassLoader classLoader;
   private final List<Class<?>> classes;
   private final Schema schema;
+  private final List<String> accessProblems;
   private final Set<String> initializerRuleIds = new TreeSet<>();
 
   LoadedApplication(
       NavigableMap<String, byte[]> classFiles,
       List<String> initializationOrder,
-      Reachability reachability) {
+      Reachability reachability,
+      AccessAnalysis access) {
+    accessProblems = access.listProblems();
     classLoader = new ApplicationClassLoader(classFiles);
     classes =
         initializationOrder.stream()
@@ -37,7 +40,7 @@ final class LoadedApplication implements ApplicationCode {
     List<String> violations = new ArrayList<>(validator.findViolations(classes));
     classLoader.setFrozenObjects(validator.getFrozenObjects());
     try {
-      schema = Schema.of(classes);
+      schema = Schema.of(classes, access);
     } catch (SchemaException e) {
       violations.addAll(e.getProblems());
       throw new InvalidApplicationException(violations);
@@ -58,6 +61,11 @@ final class LoadedApplication implements ApplicationCode {
   @Override
   public List<Class<?>> getClasses() {
     return classes;
+  }
+
+  @Override
+  public List<String> listAccessProblems() {
+    return accessProblems;
   }
 
   @Override

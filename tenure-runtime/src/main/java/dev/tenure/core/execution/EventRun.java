@@ -13,11 +13,13 @@ import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.refusal.RequiredRoles;
 import dev.tenure.core.request.Caller;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
+import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.transaction.CounterProfiles;
@@ -29,6 +31,7 @@ import dev.tenure.spi.CurrentEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,8 @@ final class EventRun implements RunHandler {
   private @Nullable Invocation invocation;
   private byte[] result = {};
   private boolean isRejected;
+
+  private RequiredRoles requiredRoles = RequiredRoles.NONE;
 
   /** Set if the caller lacks a role, so that no code has run. */
   private @Nullable Refusal roleRefusal;
@@ -206,11 +211,11 @@ final class EventRun implements RunHandler {
   private byte[] runSystemEvent(Invocation event) {
     if (event.methodId() == IndexQuery.EVENT_NUMBER) {
       IndexQuery query = IndexQuery.readFrom(new ByteReader(event.arguments()));
-      roleRefusal =
-          Permissions.findRoleRefusal(
-              caller, catalog.getContextClass(query.classId()).model.getType());
-      return roleRefusal == null
-          ? table.getIndexChanges().findContexts(query).encode()
+      ClassModel model = catalog.getContextClass(query.classId()).model;
+      IntPredicate isVisible =
+          classId -> Permissions.mayFindInstances(caller, catalog.getSchema().findClass(classId));
+      return authorizeCaller(model.getSearchRoles(), model)
+          ? table.getIndexChanges().findContexts(query, isVisible).encode()
           : new byte[0];
     } else if (input.origin() == EventInput.Origin.CLIENT
         && event.methodId() != ContextFilter.EVENT_NUMBER) {
@@ -230,11 +235,14 @@ final class EventRun implements RunHandler {
       table.enterTarget(event.target());
       target = table.resolveContext(event.target(), method.getDeclaringClass());
     }
-    roleRefusal =
-        Permissions.findRoleRefusal(
-            caller, method, target == null ? method.getDeclaringClass() : target.getClass());
-    if (roleRefusal != null) {
-      return new byte[0];
+    if (table.isClientInput()) {
+      ClassModel targetClass =
+          catalog
+              .getSchema()
+              .getClassModel(target == null ? method.getDeclaringClass() : target.getClass());
+      if (!authorizeCaller(Permissions.getCallRoles(targetClass, method), method)) {
+        return new byte[0];
+      }
     }
     @Nullable Object[] arguments =
         method.decodeArguments(
@@ -257,6 +265,13 @@ final class EventRun implements RunHandler {
     outbox.storeSentCalls();
     services.storeMessages();
     return encoded;
+  }
+
+  /** Returns whether the caller has {@code roles}, which then also protect the outcome. */
+  private boolean authorizeCaller(RequiredRoles roles, Object subject) {
+    requiredRoles = roles;
+    roleRefusal = Permissions.findRoleRefusal(caller, roles, subject);
+    return roleRefusal == null;
   }
 
   private void rejectEvent(Throwable thrown) {
@@ -332,7 +347,7 @@ final class EventRun implements RunHandler {
     }
     return refusal == null
         ? new RunResult.Planned(
-            footprint, isRejected, result, createReport(/* isDeadLetter= */ false))
+            footprint, isRejected, result, createReport(/* isDeadLetter= */ false), requiredRoles)
         : new RunResult.LimitExceeded(transaction.buildFootprint(false), refusal);
   }
 
@@ -347,7 +362,8 @@ final class EventRun implements RunHandler {
         transaction.buildFootprint(true),
         false,
         new byte[0],
-        createReport(/* isDeadLetter= */ true));
+        createReport(/* isDeadLetter= */ true),
+        RequiredRoles.NONE);
   }
 
   private boolean isFollowUp() {

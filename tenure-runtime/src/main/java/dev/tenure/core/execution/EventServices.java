@@ -59,7 +59,7 @@ final class EventServices implements EventRuntime {
             IndexModel.formatValue(value),
             null,
             Integer.MAX_VALUE);
-    return table.getIndexChanges().findContexts(query).ids().stream()
+    return table.getIndexChanges().findContexts(query, _ -> true).ids().stream()
         .map(id -> Ref.<T>of(type, id))
         .toList();
   }

@@ -4,16 +4,20 @@ import dev.tenure.DuplicateContextException;
 import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the indexes equal to the fields in one run, and looks values up. */
 final class IndexChanges {
+  private static final int SKIPPED_ENTRIES_PER_READ = 4_096;
+
   /** The value of one indexed field, as its index has it. */
   private static final class IndexedValue {
     final ContextInstance instance;
@@ -67,8 +71,11 @@ final class IndexChanges {
     transaction.forEachBatchingMisses(addedUniqueValues, this::requireUnique);
   }
 
-  /** Returns the instances of the class that have the value, with this run's changes. */
-  IndexQuery.Page findContexts(IndexQuery query) {
+  /**
+   * Returns the instances of the class that have the value, with this run's changes. Neither the
+   * ids nor the cursor name an instance whose class id fails {@code isVisible}.
+   */
+  IndexQuery.Page findContexts(IndexQuery query, IntPredicate isVisible) {
     ContextClass contextClass = table.getCatalog().getContextClass(query.classId());
     StoredIndex index = findIndex(contextClass, query.fieldName());
     String text = index.model().normalizeText(query.text());
@@ -80,8 +87,7 @@ final class IndexChanges {
               + " is incomplete until the 'tenure deploy' that has added it succeeds");
     }
     updateEntries();
-    List<StoredIndex.Entry> entries =
-        index.listEntries(transaction, text, query.afterId(), query.limit());
+    List<StoredIndex.Entry> entries = listVisibleEntries(index, text, query, isVisible);
     List<String> ids =
         entries.stream()
             .filter(entry ->
@@ -93,6 +99,23 @@ final class IndexChanges {
             .map(StoredIndex.Entry::id)
             .toList();
     return new IndexQuery.Page(ids, entries.size() < query.limit() ? null : entries.getLast().id());
+  }
+
+  private List<StoredIndex.Entry> listVisibleEntries(
+      StoredIndex index, String text, IndexQuery query, IntPredicate isVisible) {
+    List<StoredIndex.Entry> visible = new ArrayList<>();
+    String afterId = query.afterId();
+    for (int limit = query.limit(); ; limit = Math.max(limit, SKIPPED_ENTRIES_PER_READ)) {
+      List<StoredIndex.Entry> entries = index.listEntries(transaction, text, afterId, limit);
+      entries.stream()
+          .filter(entry -> isVisible.test(entry.classId()))
+          .limit(query.limit() - visible.size())
+          .forEach(visible::add);
+      if (entries.size() < limit || visible.size() == query.limit()) {
+        return visible;
+      }
+      afterId = entries.getLast().id();
+    }
   }
 
   private static StoredIndex findIndex(ContextClass contextClass, String fieldName) {

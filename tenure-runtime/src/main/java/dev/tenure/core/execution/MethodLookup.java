@@ -75,8 +75,6 @@ final class MethodLookup {
               + " for "
               + catalog.describeContext(event.target())
               + "; the caller may use another version of the class");
-    } else if (method.isInternal() && !isFromRuntime) {
-      throw new IllegalArgumentException(method + " is @Internal, so a client cannot call it");
     } else if (!isSupported) {
       throw new IllegalArgumentException(
           "the parameters or the result of "

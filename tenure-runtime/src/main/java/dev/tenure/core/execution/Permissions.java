@@ -1,9 +1,11 @@
 package dev.tenure.core.execution;
 
-import dev.tenure.RolesAllowed;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.refusal.RequiredRoles;
 import dev.tenure.core.request.Caller;
+import dev.tenure.core.schema.AccessRule;
+import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.Footprint;
@@ -11,35 +13,67 @@ import dev.tenure.core.watch.WatchedResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a client's {@link Caller} or watch may run. */
-final class Permissions {
+/**
+ * Decides what a client's {@link Caller} may run and see. {@code TokenCheck} checks its validity.
+ */
+public final class Permissions {
   private Permissions() {}
 
-  /** Returns the refusal of a call of {@code method} on a {@code targetClass}, or null. */
-  static @Nullable Refusal findRoleRefusal(
-      Caller caller, MethodModel method, Class<?> targetClass) {
-    RolesAllowed own = method.findRolesAllowed();
-    return checkRoles(
-        caller, own == null ? targetClass.getAnnotation(RolesAllowed.class) : own, method);
+  /**
+   * Returns the roles that a client needs to call {@code method} on an instance of {@code target}.
+   *
+   * @throws IllegalArgumentException if no client may
+   */
+  static RequiredRoles getCallRoles(ClassModel target, MethodModel method) {
+    AccessRule rule = target.getAccessRule(method);
+    if (rule.isInternal()) {
+      throw new IllegalArgumentException(method + " is @Internal, so a client cannot call it");
+    }
+    return rule.roles();
   }
 
-  /** Returns the refusal of a look-up in an index of {@code type}, or null. */
-  static @Nullable Refusal findRoleRefusal(Caller caller, Class<?> type) {
-    return checkRoles(caller, type.getAnnotation(RolesAllowed.class), type.getSimpleName());
-  }
-
-  private static @Nullable Refusal checkRoles(
-      Caller caller, @Nullable RolesAllowed allowed, Object subject) {
-    if (allowed == null || caller.hasAnyRole(List.of(allowed.value()))) {
+  /** Returns the refusal of {@code subject}, which requires {@code roles}, or null. */
+  public static @Nullable Refusal findRoleRefusal(
+      Caller caller, RequiredRoles roles, Object subject) {
+    List<String> missing = findMissingRoles(caller, roles);
+    if (missing == null) {
       return null;
     }
     String requirement =
-        allowed.value().length == 0
-            ? "the admin token"
-            : "the role " + String.join(" or ", allowed.value());
+        missing.isEmpty() ? "the admin token" : "the role " + String.join(" or ", missing);
     return RefusalCause.FORBIDDEN.createRefusal(
         "forbidden: %s requires %s, and the token %s has the roles %s"
             .formatted(subject, requirement, caller.getTokenName(), caller.roles()));
+  }
+
+  /** Returns whether a search by {@code caller} may find instances of {@code model}. */
+  static boolean mayFindInstances(Caller caller, @Nullable ClassModel model) {
+    return model != null && findMissingRoles(caller, model.getSearchRoles()) == null;
+  }
+
+  /**
+   * Returns why {@code caller} may not use subscriptions, or null if it may.
+   *
+   * @param isAdministration whether the request creates, changes or deletes a subscription
+   */
+  public static @Nullable String findSubscriberProblem(Caller caller, boolean isAdministration) {
+    if (!caller.equals(Caller.SHARED) && !caller.hasAnyRole(List.of(Caller.SUBSCRIBER_ROLE))) {
+      return "forbidden: subscriptions require the role %s, which the token %s lacks"
+          .formatted(Caller.SUBSCRIBER_ROLE, caller.getTokenName());
+    }
+    return caller.isReadOnly() && isAdministration
+        ? "forbidden: the token %s is read-only, so it cannot create, change or delete a subscription"
+            .formatted(caller.getTokenName())
+        : null;
+  }
+
+  private static @Nullable List<String> findMissingRoles(Caller caller, RequiredRoles roles) {
+    for (int index = 0; index < roles.roleLists().size(); index++) {
+      if (!caller.hasAnyRole(roles.roleLists().get(index))) {
+        return roles.roleLists().get(index);
+      }
+    }
+    return null;
   }
 
   /** Returns the refusal of a run with {@code footprint} if it writes and must not, or null. */

@@ -16,6 +16,9 @@ public interface ApplicationCode {
   /** Returns every class of the application, sorted by name. */
   List<Class<?>> getClasses();
 
+  /** Returns the security annotations that a new version must not have, as messages. */
+  List<String> listAccessProblems();
+
   /** Returns the ids of the regional rules that the static initializers used. */
   Set<String> getInitializerRuleIds();
 }

@@ -131,7 +131,7 @@ public final class JsonInvocations {
   }
 
   static Stream<MethodModel> listMethods(ClassModel model) {
-    return model.getMethods().stream().filter(method -> !method.isInternal());
+    return model.getMethods().stream().filter(method -> !model.getAccessRule(method).isInternal());
   }
 
   private EncodedCall selectOverload(

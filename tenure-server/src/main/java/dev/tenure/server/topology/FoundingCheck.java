@@ -24,8 +24,17 @@ public final class FoundingCheck {
    * @param droppedNames those of {@code --drop}
    */
   public static void checkApplication(Application application, List<String> droppedNames) {
-    JacksonAnnotations.checkClasses(application.bundle().extractClassFiles());
+    checkAnnotations(application);
     application.checkTransientFields(droppedNames);
+  }
+
+  /** Throws {@link IllegalArgumentException} for annotations that no new version may have. */
+  public static void checkAnnotations(Application application) {
+    List<String> problems = application.code().listAccessProblems();
+    if (!problems.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", problems));
+    }
+    JacksonAnnotations.checkClasses(application.bundle().extractClassFiles());
   }
 
   /** Runs {@link #COMMAND}, which may take too long for an event loop. */

@@ -17,7 +17,9 @@ import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.refusal.RequiredRoles;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.schema.AccessRule;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.KeyFingerprints;
@@ -110,7 +112,11 @@ class EventRoutesTest {
               Session.class,
               Length.class,
               SnakeCase.class,
-              LimitException.class));
+              LimitException.class),
+          (_, member) ->
+              new AccessRule(
+                  member != null && member.isAnnotationPresent(Internal.class),
+                  RequiredRoles.NONE));
 
   interface Shape {}
 

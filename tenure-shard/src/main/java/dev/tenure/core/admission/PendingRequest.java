@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequest extends HashChains.Entry<PendingRequest> {
   private static final int MAX_COPIES = 64;
 
-  record Copy(Address client, RequestId id, int number) {}
+  /** {@code isRevoked} is whether its token was revoked when it arrived. */
+  record Copy(Address client, RequestId id, int number, boolean isLookUp, boolean isRevoked) {}
+
+  /** The sender of {@link #request}, with whose token the event runs. */
+  final Address client;
 
   final Request request;
   final byte[] outcomeKey;
@@ -35,6 +39,9 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
 
   EventTrace trace = EventTrace.UNSAMPLED;
   boolean isAnswered;
+
+  /** Set after its admission, since when its token may have been revoked. */
+  boolean hasWaited;
 
   /** The outcome epoch in which it became pending. */
   long admissionEpoch;
@@ -85,11 +92,19 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
    * The reply has {@code replyId}, which may differ from the id of {@code request} in its epoch.
    */
   PendingRequest(
-      Address client, RequestId replyId, Request request, byte[] outcomeKey, long nowNs) {
+      Address client,
+      boolean isRevoked,
+      RequestId replyId,
+      Request request,
+      byte[] outcomeKey,
+      long nowNs) {
+    this.client = client;
     this.request = request;
     this.outcomeKey = outcomeKey;
     this.arrivalNs = nowNs;
-    this.copies.add(new Copy(client, replyId, request.copy()));
+    this.copies.add(
+        new Copy(
+            client, replyId, request.copy(), request.kind() == Request.Kind.LOOK_UP, isRevoked));
     this.needsLoggedOutcome = request.kind() != Request.Kind.ONLY_COPY;
     this.deadlineNs = computeDeadline(nowNs, request.timeoutMs());
   }
@@ -115,14 +130,17 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
     copies.addAll(other.copies);
   }
 
-  /** Answers each copy with {@code outcome}, or with a mismatch if that belongs to another call. */
+  /**
+   * Answers each copy with what it may learn of {@code result}, or with a mismatch of the calls.
+   */
   void sendReplies(
-      LeaderTerm leader, EventOutcome outcome, boolean isLogged, long epoch, int homeShard) {
+      LeaderTerm leader, EventOutcome result, boolean isLogged, long epoch, int homeShard) {
     for (int index = 0; index < copies.size(); index++) {
-      if (isLogged && PendingRequests.isLarge(outcome) && isRepeatedCopy(index)) {
+      if (isLogged && PendingRequests.isLarge(result) && isRepeatedCopy(index)) {
         continue;
       }
       PendingRequest.Copy copy = copies.get(index);
+      EventOutcome outcome = TokenCheck.filterOutcome(copy, result);
       boolean isSameCall = copy.id().matchesFingerprint(outcome.fingerprint());
       // No encoded result is empty, so a caller that expects another type cannot misread it.
       boolean isReadable =

@@ -85,7 +85,8 @@ final class PendingRequests {
     long durationNs = leader.getNowNs() - pending.arrivalNs;
     leader.getEnvironment().counters().getRequestLatency().recordDuration(durationNs);
     diagnostics.countRequest(pending.request.payload(), outcome.status(), durationNs);
-    diagnostics.auditRequest(pending.request, outcome, isLogged);
+    diagnostics.auditRequest(
+        pending.request, TokenCheck.filterOutcome(pending.copies.getFirst(), outcome), isLogged);
     pending.trace.endTrace(outcome.status().name());
     int homeShard = routingShard < 0 ? pending.routingShard : routingShard;
     sendReply(pending, outcome, isLogged, homeShard == leader.getShard() ? -1 : homeShard);

@@ -27,6 +27,7 @@ import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the requests whose ids name one shard, and gives each exactly one outcome. Event loop
@@ -107,8 +108,10 @@ public final class RequestAdmission {
     leader.requestTick();
     Request request = outcomes.resolveSubmissionTime(received);
     byte[] outcomeKey = outcomes.selectOutcomeKey(request);
+    Refusal revocation = TokenCheck.findRevocation(client, leader.getStore());
     PendingRequest pending =
-        new PendingRequest(client, received.id(), request, outcomeKey, leader.getNowNs());
+        new PendingRequest(
+            client, revocation != null, received.id(), request, outcomeKey, leader.getNowNs());
     if (request.kind() == Request.Kind.PROBE) {
       requests.sendStatus(pending, Reply.Status.READY);
       return;
@@ -158,7 +161,7 @@ public final class RequestAdmission {
     pending.admissionEpoch = outcomes.getEpoch();
     requests.addRequest(pending);
     if (!settlement.answerFromTable(pending)) {
-      admitRequest(pending);
+      admitRequest(pending, revocation);
     }
   }
 
@@ -274,6 +277,13 @@ public final class RequestAdmission {
   private void startRequest(PendingRequest pending, AdmissionQueue.Ticket ticket) {
     if (pending.isAnswered) {
       ticket.releaseTicket();
+      return;
+    }
+    Refusal revocation =
+        pending.hasWaited ? TokenCheck.findRevocation(pending.client, leader.getStore()) : null;
+    if (revocation != null) {
+      pending.ticket = ticket;
+      settlement.settleRequest(pending, EventOutcome.createRefusal(revocation), -1);
     } else {
       startedCounter.increment();
       pending.ticket = ticket;
@@ -281,10 +291,8 @@ public final class RequestAdmission {
     }
   }
 
-  private void admitRequest(PendingRequest pending) {
+  private void admitRequest(PendingRequest pending, @Nullable Refusal revocation) {
     Request request = pending.request;
-    Refusal revocation =
-        TokenCheck.findRevocation(pending.copies.getFirst().client(), leader.getStore());
     if (outcomes.mayHaveLostOutcome(request.id(), pending.outcomeKey)) {
       settlement.expireRequest(pending);
     } else if (request.id().isKeyed() && VersionPin.isQuery(request.payload())) {
@@ -319,6 +327,7 @@ public final class RequestAdmission {
       pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
       pending.trace.enterPhase(Phase.QUEUEING);
       enqueueRequest(pending);
+      pending.hasWaited = true;
     }
   }
 

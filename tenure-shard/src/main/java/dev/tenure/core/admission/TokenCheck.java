@@ -1,15 +1,17 @@
 package dev.tenure.core.admission;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.execution.Permissions;
 import dev.tenure.core.listing.ScanRequest;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Caller;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.SystemContexts;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,14 +53,33 @@ public final class TokenCheck {
   /** Returns why {@code client} may not use subscriptions, or null if it may. */
   public static @Nullable String findSubscriberProblem(Address client, UnitStore store) {
     Refusal revocation = findRevocation(client, store);
-    if (revocation != null) {
-      return revocation.reason();
+    return revocation != null
+        ? revocation.reason()
+        : Permissions.findSubscriberProblem(Caller.ofClient(client), false);
+  }
+
+  /**
+   * Returns what a copy is told about {@code outcome}, which may be that of another token's call.
+   *
+   * <p>A call whose token lacks a role cannot have run, so it is refused. To a look-up, or to a
+   * token that was revoked after its call, a refusal would deny an effect. They learn only that the
+   * outcome is not available.
+   */
+  static EventOutcome filterOutcome(PendingRequest.Copy copy, EventOutcome outcome) {
+    if (outcome.status() != Reply.Status.COMMITTED && outcome.status() != Reply.Status.REJECTED) {
+      return outcome;
     }
-    Caller caller = Caller.ofClient(client);
-    return caller.equals(Caller.SHARED) || caller.hasAnyRole(List.of(Caller.SUBSCRIBER_ROLE))
-        ? null
-        : "forbidden: subscriptions require the role %s, which the token %s lacks"
-            .formatted(Caller.SUBSCRIBER_ROLE, caller.getTokenName());
+    Refusal refusal =
+        outcome.requiredRoles().isEmpty()
+            ? null
+            : Permissions.findRoleRefusal(
+                Caller.ofClient(copy.client()),
+                outcome.requiredRoles(),
+                "the outcome of this request");
+    if (copy.isRevoked() || (refusal != null && copy.isLookUp())) {
+      return EventOutcome.ofStatus(Reply.Status.EXPIRED);
+    }
+    return refusal == null ? outcome : EventOutcome.createRefusal(refusal);
   }
 
   private static boolean isStored(byte[] key, UnitStore store) {

@@ -3,6 +3,7 @@ package dev.tenure.core.event;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RequiredRoles;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.KeyFingerprints;
@@ -13,12 +14,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param status committed, rejected or refused, if it is stored
  * @param body the encoded result or exception, or the encoded {@link Refusal}
- * @param fingerprint that of the call, if it has an idempotency key. It is stored last, if at all
+ * @param fingerprint that of the call, if it has an idempotency key.
+ * @param requiredRoles those that a client needs to learn it. They are stored last, if at all
  */
 public record EventOutcome(
-    Reply.Status status, int shardCount, byte[] body, KeyFingerprints fingerprint) {
+    Reply.Status status,
+    int shardCount,
+    byte[] body,
+    KeyFingerprints fingerprint,
+    RequiredRoles requiredRoles) {
   public EventOutcome(Reply.Status status, int shardCount, byte[] body) {
-    this(status, shardCount, body, RequestId.NO_FINGERPRINT);
+    this(status, shardCount, body, RequestId.NO_FINGERPRINT, RequiredRoles.NONE);
   }
 
   public static EventOutcome createRefusal(Refusal refusal) {
@@ -34,7 +40,8 @@ public record EventOutcome(
         reader.readEnum(Reply.Status.values()),
         reader.readVarInt(),
         reader.readBytes(),
-        KeyFingerprints.readFrom(reader));
+        KeyFingerprints.readFrom(reader),
+        RequiredRoles.readRemaining(reader));
   }
 
   /** Returns why the event was refused, or null if it was not. */
@@ -43,7 +50,7 @@ public record EventOutcome(
   }
 
   public EventOutcome withFingerprint(KeyFingerprints newFingerprint) {
-    return new EventOutcome(status, shardCount, body, newFingerprint);
+    return new EventOutcome(status, shardCount, body, newFingerprint, requiredRoles);
   }
 
   public byte[] encode() {
@@ -55,9 +62,10 @@ public record EventOutcome(
             + (fingerprint.isAbsent() ? 0 : KeyFingerprints.BYTES);
     ByteWriter writer =
         new ByteWriter(length).writeEnum(status).writeVarInt(shardCount).writeBytes(body);
-    if (!fingerprint.isAbsent()) {
+    if (!fingerprint.isAbsent() || !requiredRoles.isEmpty()) {
       fingerprint.writeTo(writer);
     }
-    return writer.getBuffer();
+    requiredRoles.appendTo(writer);
+    return requiredRoles.isEmpty() ? writer.getBuffer() : writer.toByteArray();
   }
 }

@@ -84,7 +84,8 @@ final class Proposal {
               planned.result(),
               spec.hasIdempotencyKey(cursor)
                   ? CallFingerprint.computeFingerprint(spec.payload())
-                  : RequestId.NO_FINGERPRINT);
+                  : RequestId.NO_FINGERPRINT,
+              planned.requiredRoles());
     }
     return outcome;
   }

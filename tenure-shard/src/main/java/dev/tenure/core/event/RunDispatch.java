@@ -49,7 +49,6 @@ final class RunDispatch {
     }
     List<ContextClaims> contexts = new ArrayList<>(planned.footprint().contexts());
     contexts.sort(OwnershipOrder.CLAIM_ORDER);
-    return new RunResult.Planned(
-        new Footprint(contexts), planned.isRejected(), planned.result(), planned.report());
+    return planned.withFootprint(new Footprint(contexts));
   }
 }

@@ -73,7 +73,7 @@ final class SnapshotRun {
   static RunResult removeFootprint(RunResult result) {
     Footprint empty = new Footprint(new ArrayList<>());
     return result instanceof RunResult.Planned planned
-        ? new RunResult.Planned(empty, planned.isRejected(), planned.result(), planned.report())
+        ? planned.withFootprint(empty)
         : new RunResult.LimitExceeded(empty, ((RunResult.LimitExceeded) result).refusal());
   }
 

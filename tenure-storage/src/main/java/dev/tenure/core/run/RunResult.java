@@ -2,6 +2,7 @@ package dev.tenure.core.run;
 
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.refusal.RequiredRoles;
 import dev.tenure.core.unit.Footprint;
 
 /** How one run of an event ended. */
@@ -11,11 +12,25 @@ public sealed interface RunResult {
    *
    * @param isRejected whether an exception left the target, in which case no claim has an effect
    * @param result the encoded return value or exception
+   * @param requiredRoles those that a client needs to learn the outcome
    */
-  record Planned(Footprint footprint, boolean isRejected, byte[] result, RunReport report)
+  record Planned(
+      Footprint footprint,
+      boolean isRejected,
+      byte[] result,
+      RunReport report,
+      RequiredRoles requiredRoles)
       implements RunResult {
     public Planned(Footprint footprint, boolean isRejected, byte[] result) {
-      this(footprint, isRejected, result, RunReport.EMPTY);
+      this(footprint, isRejected, result, RunReport.EMPTY, RequiredRoles.NONE);
+    }
+
+    public Planned(Footprint footprint, boolean isRejected, byte[] result, RunReport report) {
+      this(footprint, isRejected, result, report, RequiredRoles.NONE);
+    }
+
+    public Planned withFootprint(Footprint newFootprint) {
+      return new Planned(newFootprint, isRejected, result, report, requiredRoles);
     }
   }
 

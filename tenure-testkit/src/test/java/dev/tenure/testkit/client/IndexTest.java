@@ -116,7 +116,10 @@ class IndexTest {
     TenureClient librarian = cluster.connectWithToken("desk", "librarian");
     librarian.create(Reader.Child::new, "tim", "t@x");
 
-    assertThat(findIds("branch", 0)).hasSize(2_101).doesNotHaveDuplicates();
+    assertThat(findIds("branch", 0)).hasSize(2_100).doesNotHaveDuplicates().doesNotContain("tim");
+    assertThat(librarian.findContexts(Reader.class, "branch", 0))
+        .hasSize(2_101)
+        .doesNotHaveDuplicates();
     assertThat(librarian.findContexts(Reader.Child.class, "branch", 0).map(Ref::getId))
         .containsExactly("tim");
     assertThatExceptionOfType(RefusedException.class)

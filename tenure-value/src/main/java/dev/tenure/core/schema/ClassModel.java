@@ -1,7 +1,11 @@
 package dev.tenure.core.schema;
 
+import dev.tenure.core.refusal.RequiredRoles;
+import dev.tenure.core.value.IdTable;
 import dev.tenure.core.value.StoredNames;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One context class, concrete or abstract. Immutable. */
@@ -13,13 +17,17 @@ public final class ClassModel {
   private final List<FieldModel> fields;
   private final List<MethodModel> methods;
   private final List<MethodModel> constructors;
+  private final RequiredRoles searchRoles;
+  private final IdTable<AccessRule> rulesByMethodId;
 
   ClassModel(
       Class<?> type,
       boolean hasSubclasses,
       List<FieldModel> fields,
       List<MethodModel> methods,
-      List<MethodModel> constructors) {
+      List<MethodModel> constructors,
+      RequiredRoles searchRoles,
+      Map<Integer, AccessRule> rulesByMethodId) {
     this.type = type;
     this.id = StoredNames.getClassId(type);
     this.rootId = StoredNames.getRootClassId(type);
@@ -27,6 +35,8 @@ public final class ClassModel {
     this.fields = List.copyOf(fields);
     this.methods = List.copyOf(methods);
     this.constructors = List.copyOf(constructors);
+    this.searchRoles = searchRoles;
+    this.rulesByMethodId = new IdTable<>(rulesByMethodId);
   }
 
   public Class<?> getType() {
@@ -69,6 +79,16 @@ public final class ClassModel {
   /** Returns the public constructors; an abstract class has none. */
   public List<MethodModel> getConstructors() {
     return constructors;
+  }
+
+  /** Returns the roles that a client needs to find instances of this class in an index. */
+  public RequiredRoles getSearchRoles() {
+    return searchRoles;
+  }
+
+  /** Returns the rule for {@code method}, which this class must have, on an instance of it. */
+  public AccessRule getAccessRule(MethodModel method) {
+    return Objects.requireNonNull(rulesByMethodId.findValue(method.getId()));
   }
 
   @Override

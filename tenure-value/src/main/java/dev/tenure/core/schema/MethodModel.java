@@ -1,8 +1,6 @@
 package dev.tenure.core.schema;
 
-import dev.tenure.Internal;
 import dev.tenure.Ref;
-import dev.tenure.RolesAllowed;
 import dev.tenure.core.value.ArgumentsCodec;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.ExceptionCodec;
@@ -34,8 +32,6 @@ public final class MethodModel {
   private final int id;
   private final long fingerprint;
   private final long resultTypeHash;
-  private final boolean isInternal;
-  private final @Nullable RolesAllowed rolesAllowed;
   private final List<ValueType> parameterTypes;
   private final ArgumentsCodec argumentsCodec;
   private final ValueCodec resultCodec;
@@ -52,8 +48,6 @@ public final class MethodModel {
     CallShape shape = computeShape();
     this.fingerprint = Fingerprints.computeFingerprint(shape, listParameterNames());
     this.resultTypeHash = Fingerprints.computeResultTypeHash(shape);
-    this.isInternal = executable.isAnnotationPresent(Internal.class);
-    this.rolesAllowed = executable.getAnnotation(RolesAllowed.class);
     this.parameterTypes =
         Arrays.stream(executable.getGenericParameterTypes()).map(ValueType::of).toList();
     List<ValueCodec> parameterCodecs = parameterTypes.stream().map(codecs::getCodec).toList();
@@ -140,16 +134,6 @@ public final class MethodModel {
 
   public boolean isConstructor() {
     return executable instanceof Constructor;
-  }
-
-  /** Returns whether only a follow-up may start at this method. */
-  public boolean isInternal() {
-    return isInternal;
-  }
-
-  /** Returns the declaration's own annotation, which replaces that of the target's class. */
-  public @Nullable RolesAllowed findRolesAllowed() {
-    return rolesAllowed;
   }
 
   /** Returns the declaring type: a context class, or one of its superclasses or interfaces. */

@@ -46,8 +46,13 @@ public final class Schema {
    *
    * @throws SchemaException if a context class cannot be stored
    */
+  public static Schema of(Collection<? extends Class<?>> classes, AccessRule.Source accessRules) {
+    return new SchemaBuilder(classes, accessRules).buildSchema();
+  }
+
+  /** Builds a schema without access rules, for classes that no node runs. */
   public static Schema of(Collection<? extends Class<?>> classes) {
-    return new SchemaBuilder(classes).buildSchema();
+    return of(classes, (type, member) -> AccessRule.OPEN);
   }
 
   /** Returns the context classes in order of name. */

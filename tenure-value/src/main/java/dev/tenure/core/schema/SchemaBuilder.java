@@ -24,16 +24,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link Schema} by reflection, and collects every problem rather than only the first. */
 final class SchemaBuilder {
   private final List<Class<?>> classes;
   private final ValueCodecs codecs;
+  private final AccessRule.Source accessRules;
   private final Set<String> problems = new LinkedHashSet<>();
   private final Map<Executable, MethodModel> methods = new LinkedHashMap<>();
 
-  SchemaBuilder(Collection<? extends Class<?>> applicationClasses) {
+  SchemaBuilder(Collection<? extends Class<?>> applicationClasses, AccessRule.Source accessRules) {
+    this.accessRules = accessRules;
     classes = new ArrayList<>(new LinkedHashSet<>(applicationClasses));
     classes.sort(Comparator.comparing(Class::getName));
     codecs = new ValueCodecs(ClassCatalog.ofClasses(classes));
@@ -78,7 +81,7 @@ final class SchemaBuilder {
     if (!idField.isFinal() || idField.getField().getType() != String.class) {
       problems.add(idField + ": an @Id field must be a final String");
     }
-    buildMethods(PublicMethods.listDeclarations(type));
+    List<MethodModel> declarations = buildMethods(PublicMethods.listDeclarations(type));
     PublicMethods.groupOverrides(type).forEach(this::checkInternalOverrides);
     problems.addAll(RoleDeclarations.listProblems(type));
     List<Constructor<?>> constructors =
@@ -89,13 +92,19 @@ final class SchemaBuilder {
                 .sorted(Comparator.comparing(Constructor::toString))
                 .toList();
     boolean hasSubclasses = classes.stream().anyMatch(other -> other.getSuperclass() == type);
+    Map<Integer, AccessRule> rulesByMethodId = new HashMap<>();
+    Stream.concat(declarations.stream(), buildMethods(constructors).stream())
+        .forEach(method ->
+            rulesByMethodId.put(method.getId(), accessRules.getRule(type, method.getExecutable())));
     return Optional.of(
         new ClassModel(
             type,
             hasSubclasses,
             fields,
             buildMethods(PublicMethods.listVisibleMethods(type)),
-            buildMethods(constructors)));
+            buildMethods(constructors),
+            accessRules.getRule(type, null).roles(),
+            rulesByMethodId));
   }
 
   /** Invocation is virtual, so one declaration without the annotation would expose them all. */
