@@ -50,11 +50,13 @@ import org.jspecify.annotations.Nullable;
  * later commit below the fence, which it refuses.
  */
 final class Recovery {
-  /** A fence deposes the leader, so a round first waits this long for every member. */
-  private static final int FENCE_DELAY_TICKS = 20;
+  private static final int REFRESH_INTERVAL_TICKS = 20;
 
-  /** An empty replica fences only a verified majority, which serves without it meanwhile. */
-  private static final int EMPTY_FENCE_DELAY_TICKS = 50;
+  /**
+   * A fence deposes the leader, whose majority normally serves meanwhile, so a round first waits
+   * this long for every member.
+   */
+  private static final int FENCE_DELAY_TICKS = 50;
 
   private final RaftGroup group;
   private final Address self;
@@ -230,7 +232,7 @@ final class Recovery {
 
   /** An overdue round also refreshes its replies, since a member may have caught up meanwhile. */
   private void sendQueries() {
-    boolean isRefreshDue = roundTicks > 0 && roundTicks % FENCE_DELAY_TICKS == 0;
+    boolean isRefreshDue = roundTicks > 0 && roundTicks % REFRESH_INTERVAL_TICKS == 0;
     for (Address contact : contacts) {
       if (isRefreshDue || !round.hasReplicaReplied(contact)) {
         group.sendMessage(contact, new RecoveryQuery(nonce, fenceTerm));
@@ -287,7 +289,7 @@ final class Recovery {
 
   private void fenceIfOverdue() {
     if (fenceTerm == 0
-        && roundTicks >= (getTrust() == Trust.EMPTY ? EMPTY_FENCE_DELAY_TICKS : FENCE_DELAY_TICKS)
+        && roundTicks >= FENCE_DELAY_TICKS
         && (floor == null || group.getLeaderAddress() == null)
         && round.hasIntactMajority()) {
       if (isInEarlierGeneration()) {

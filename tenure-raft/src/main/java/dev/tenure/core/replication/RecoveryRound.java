@@ -71,9 +71,7 @@ final class RecoveryRound {
    */
   boolean confirmsNonVoter() {
     Membership membership = getBest().getValue().membership();
-    return membership.voters().size() % 2 == 1
-        && !membership.voters().contains(self)
-        && membership.hasMajority(this::hasReplicaReplied);
+    return !membership.voters().contains(self) && hasIntactMajority(membership);
   }
 
   /**
@@ -87,23 +85,10 @@ final class RecoveryRound {
             .hasMajority(voter -> testReplica(voter, reply -> reply.trust() == Trust.EMPTY));
   }
 
-  /**
-   * Returns whether other voters with no known loss are a majority. With an odd number of voters,
-   * one of them is then in every majority of this membership and of the next.
-   *
-   * <p>An empty replica counts only verified voters. It is a certain loss, so a single old copy
-   * among them would hide an entry that both had acknowledged to the silent member.
-   */
+  /** Returns whether other voters can stand in for the silent members, once they are fenced. */
   boolean hasIntactMajority() {
     RecoveryReply best = getBest().getValue();
-    Predicate<RecoveryReply> isIntact =
-        testReplica(self, reply -> reply.trust() == Trust.EMPTY)
-            ? reply -> reply.trust() == Trust.VERIFIED
-            : reply -> !reply.isDamaged() && reply.trust() != Trust.EMPTY;
-    return best.isMembershipCommitted()
-        && best.membership().voters().size() % 2 == 1
-        && best.membership()
-            .hasMajority(voter -> !voter.equals(self) && testReplica(voter, isIntact));
+    return best.isMembershipCommitted() && hasIntactMajority(best.membership());
   }
 
   /**
@@ -136,6 +121,23 @@ final class RecoveryRound {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether other intact voters are a majority. With an odd number of voters, one of them
+   * is then in every majority of {@code membership} and of the next.
+   *
+   * <p>While a voter is silent, only verified ones are intact. Another may be a second old copy,
+   * and lack an entry that it and this replica acknowledged to the silent one. If all voters have
+   * replied, every majority includes one that is no old copy, since those are a minority.
+   */
+  private boolean hasIntactMajority(Membership membership) {
+    Predicate<RecoveryReply> isIntact =
+        membership.voters().stream().allMatch(this::hasReplicaReplied)
+            ? reply -> !reply.isDamaged() && reply.trust() != Trust.EMPTY
+            : reply -> reply.trust() == Trust.VERIFIED;
+    return membership.voters().size() % 2 == 1
+        && membership.hasMajority(voter -> !voter.equals(self) && testReplica(voter, isIntact));
   }
 
   private boolean isVerified(Address member) {

@@ -12,22 +12,71 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebooted replicas, while some node that they ask does not answer. */
 final class MissingMemberTest extends ThreeVoterScenario {
+  private static final long LONGER_THAN_FENCE_DELAY_MS = 8_000;
+
   private final RaftNode fifth = cluster.nodes.getLast();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 4})
-  void fourOfFiveResumeAfterAPowerLoss(int missingIndex) {
+  void fourOfFiveResumeAfterAPowerLossOnceTheirDisksAreDeclaredIntact(int missingIndex) {
     changeVoters(cluster.nodes);
     cluster.commitValue(GROUP);
     cluster.nodes.forEach(RaftNode::losePower);
     List<RaftNode> returning =
         cluster.nodes.stream().filter(node -> node.address.port() != missingIndex).toList();
     returning.forEach(RaftNode::restartProcess);
+    cluster.runForMs(LONGER_THAN_FENCE_DELAY_MS);
+    assertThat(cluster.findLeader(GROUP)).isEmpty();
 
+    returning.subList(0, 3).forEach(node -> assertThat(node.host.declareIntact(GROUP)).isTrue());
     cluster.commitValue(GROUP);
     cluster.runUntil(() -> returning.stream().noneMatch(node -> getStatus(node).isRecovering()));
     cluster.nodes.get(missingIndex).restartProcess();
     cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
+  void oldCopiesDoNotVerifyEachOther() {
+    changeVoters(cluster.nodes);
+    SimulatedDisk.Image secondCopy = second.disk.copyImage();
+    SimulatedDisk.Image thirdCopy = third.disk.copyImage();
+    cluster.network.partition(
+        List.of(spare.address, fifth.address), RaftCluster.getAddresses(voters));
+    cluster.commitValue(GROUP);
+    leader.process.crash();
+    cluster.runForMs(10);
+    cluster.network.healPartitions();
+    rebootOnCopy(second, secondCopy);
+    rebootOnCopy(third, thirdCopy);
+
+    cluster.runForMs(LONGER_THAN_FENCE_DELAY_MS);
+
+    assertThat(cluster.findLeader(GROUP)).isEmpty();
+    leader.restartProcess();
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
+  void unverifiedVoterDoesNotConfirmThatAReplicaIsNoVoter() {
+    cluster.holdMessages(second, third, RaftMessage.RecoveryReply.class);
+    PacketFilter replies = cluster.holdMessages(second, spare, RaftMessage.RecoveryReply.class);
+    third.losePower();
+    third.restartProcess();
+    spare.host.joinGroup(GROUP, RaftCluster.getAddresses(voters));
+    leader.host.changeMembers(
+        GROUP, RaftCluster.getAddresses(List.of(leader, second, spare)), ++goalVersion);
+
+    cluster.runForMs(LONGER_THAN_FENCE_DELAY_MS);
+    assertThat(getStatus(spare).isRecovering()).isTrue();
+
+    replies.releasePackets();
+    cluster.runUntil(() -> !getStatus(spare).isRecovering());
+  }
+
+  private static void rebootOnCopy(RaftNode node, SimulatedDisk.Image copy) {
+    node.losePower();
+    node.disk.restoreImage(copy);
+    node.restartProcess();
   }
 
   @Test
