@@ -153,6 +153,7 @@ public final class SimulatedCluster {
             .toList();
     nodeConfig =
         NodeConfig.builder(seeds)
+            .setSeedsManaged(true)
             .setInitialNodeCount(builder.nodeCount)
             .setReplicationOptions(ReplicationOptions.SMALL);
     builder.configuration.accept(nodeConfig);

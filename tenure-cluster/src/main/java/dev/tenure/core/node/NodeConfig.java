@@ -61,6 +61,7 @@ public record NodeConfig(
   /** Collects settings, which {@link #build} validates. */
   public static final class Builder {
     private final List<Address> seeds;
+    private boolean areSeedsManaged;
     private int initialNodeCount;
     private int shardCount;
     private int replicationFactor = 3;
@@ -77,6 +78,12 @@ public record NodeConfig(
 
     private Builder(List<Address> seeds) {
       this.seeds = seeds;
+    }
+
+    /** Lets a sole node admit others, since its next start will have them as seeds. */
+    public Builder setSeedsManaged(boolean areSeedsManaged) {
+      this.areSeedsManaged = areSeedsManaged;
+      return this;
     }
 
     /** Sets how many nodes found the cluster. With the default, 0, the node only joins one. */
@@ -176,6 +183,7 @@ public record NodeConfig(
       FoundingPlan plan =
           new FoundingPlan(
               seeds,
+              areSeedsManaged,
               initialNodeCount,
               shardCount,
               replicationFactor,

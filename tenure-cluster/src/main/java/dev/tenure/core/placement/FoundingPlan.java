@@ -6,12 +6,14 @@ import dev.tenure.core.map.PlacementPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a node with an empty disk finds or founds its cluster. All initial nodes must have equal
  * plans.
  *
  * @param seeds the nodes to ask for the map, of which the first founds the cluster
+ * @param areSeedsManaged whether whatever starts the node passes the current members as seeds
  * @param nodeCount the number of initial nodes; 0 on a node that only joins an existing cluster
  * @param shardCount 0 for two shards per loop of the initial nodes
  * @param applicationDigest identifies the classes of the application that the cluster starts with
@@ -19,6 +21,7 @@ import java.util.Locale;
  */
 public record FoundingPlan(
     List<Address> seeds,
+    boolean areSeedsManaged,
     int nodeCount,
     int shardCount,
     int replicationFactor,
@@ -59,9 +62,34 @@ public record FoundingPlan(
     return seeds.getFirst();
   }
 
+  /**
+   * Returns why {@code self} must admit no node to the cluster of {@code map}, or null if it may.
+   *
+   * <p>A copy of a sole node's disk names no other node. After the growth, only its seeds can tell
+   * it that such a copy is old, and one of them must have a current disk.
+   */
+  @Nullable String findGrowthObstacle(Address self, ClusterMap map) {
+    int requiredCount = map.replicationFactor() / 2;
+    if (areSeedsManaged
+        || map.getProcesses().size() > 1
+        || seeds.stream().filter(seed -> !seed.sharesProcessWith(self)).count() >= requiredCount) {
+      return null;
+    }
+    return ("the only node %s would lead alone from an old copy of its disk; restart it with at"
+            + " least %d of the new nodes in --seeds, and without --initial-nodes")
+        .formatted(self.getProcess(), requiredCount);
+  }
+
   public FoundingPlan withApplicationDigest(String digest) {
     return new FoundingPlan(
-        seeds, nodeCount, shardCount, replicationFactor, policy, digest, activeVersion);
+        seeds,
+        areSeedsManaged,
+        nodeCount,
+        shardCount,
+        replicationFactor,
+        policy,
+        digest,
+        activeVersion);
   }
 
   /**

@@ -295,7 +295,12 @@ public final class MapService {
       environment.counters().increment("placement.maps_sent_to_empty_members");
       sendMessage(member.address(), new MapUpdate(map));
     } else if (member.address().loop() == 0) {
-      sendToAll(getMetadataHosts(map), new Admit(member, request.loopCount()));
+      String obstacle = plan.findGrowthObstacle(getSelf().address(), map);
+      if (obstacle == null) {
+        sendToAll(getMetadataHosts(map), new Admit(member, request.loopCount()));
+      } else {
+        sendMessage(member.address(), new JoinDelayed(obstacle));
+      }
     }
   }
 

@@ -55,6 +55,7 @@ final class ClusterModel {
     FoundingPlan plan =
         new FoundingPlan(
             List.of(members.getFirst().address()),
+            /* areSeedsManaged= */ false,
             members.size(),
             shardCount,
             replicationFactor,

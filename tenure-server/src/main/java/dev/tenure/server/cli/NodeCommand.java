@@ -156,6 +156,7 @@ final class NodeCommand implements Callable<Integer> {
             .createConfigBuilder(
                 isFounder ? List.of(address) : seeds,
                 isFounder && initialNodeCount == 0 ? 1 : initialNodeCount)
+            .setSeedsManaged(areSeedsManaged)
             .setZone(zone)
             .setMachine(machine)
             .setIpAddress(resolveHostName())

@@ -55,7 +55,7 @@ final class NodeStartIT {
   }
 
   @Test
-  void founderWithoutOtherSeedsFailsTheCheckOnceTheClusterHasGrown() throws Exception {
+  void founderWithoutOtherSeedsAdmitsNoNodeAndFailsTheCheckOfAGrownCluster() throws Exception {
     try (ManualCluster cluster = new ManualCluster(directory, 2)) {
       Address founder = cluster.addresses.getFirst();
       cluster.writeDescriptor(List.of(founder));
@@ -64,7 +64,15 @@ final class NodeStartIT {
       cluster.awaitHealth();
 
       cluster.startNode(1, Map.of("--initial-nodes", "0"));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.readString(cluster.getLogFile(1)).contains("would lead alone"));
+      cluster.startNode(0, Map.of("--initial-nodes", "0"));
       cluster.awaitStatus("the join", status -> status.map().getProcesses().size() == 2);
+      cluster.awaitHealth();
+
+      cluster.startNode(0, Map.of("--seeds", founder.toString(), "--initial-nodes", "1"));
+      cluster.awaitStatus("the restart", status -> status.nodes().size() == 2);
       assertThat(cluster.runCommand(1, "status --check"))
           .contains("node " + founder + ": its --seeds name no other node");
 

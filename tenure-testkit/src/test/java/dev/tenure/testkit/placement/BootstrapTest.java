@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BootstrapTest {
   private static final Address SEED = new Address("seed", 1);
@@ -120,6 +121,30 @@ class BootstrapTest {
     assertThat(seed.getMap()).isNull();
     assertThat(other.getStatus().problem())
         .contains("other:1 has application jar new", "seed:1 has application jar old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void soleNodeAdmitsNoOtherUntilItsSeedsWouldExposeAnOldDisk(int replicationFactor) {
+    List<Address> seeds =
+        List.of(SEED, new Address("second", 1), new Address("third", 1))
+            .subList(0, replicationFactor / 2 + 1);
+    NodeConfig.Builder config =
+        NodeConfig.builder(List.of(SEED))
+            .setInitialNodeCount(1)
+            .setReplicationFactor(replicationFactor);
+    StandaloneNode founder =
+        new StandaloneNode(simulation, network, SEED, config.build()).foundCluster();
+    simulation.runFor(Duration.ofSeconds(5));
+    founder.restart(SEED, NodeConfig.builder(seeds.subList(0, seeds.size() - 1)).build());
+    Node joiner = startNode(seeds.get(1), NodeConfig.builder(List.of(SEED)));
+
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(joiner.getMap()).isNull();
+
+    founder.restart(SEED, NodeConfig.builder(seeds).build());
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(joiner.isReady()).isTrue();
   }
 
   @Test
