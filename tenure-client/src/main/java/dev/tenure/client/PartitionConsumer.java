@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class PartitionConsumer {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionConsumer.class);
   private static final int LEASE_MS = 10_000;
+  private static final long LEASE_NS = TimeUnit.MILLISECONDS.toNanos(LEASE_MS);
   private static final long RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_BACKOFF_NS = TimeUnit.SECONDS.toNanos(10);
@@ -37,11 +38,17 @@ final class PartitionConsumer {
   private static final class Lease {
     final Batch batch;
     volatile int handledCount;
-    volatile boolean isLost;
+
+    /**
+     * The lease lasts at least until then, since the leader starts it after the request is sent.
+     */
+    volatile long expiryNs;
+
     Scheduler.@Nullable Cancellable renewalTimer;
 
-    Lease(Batch batch) {
+    Lease(Batch batch, long requestNs) {
       this.batch = batch;
+      this.expiryNs = requestNs + LEASE_NS;
     }
   }
 
@@ -65,6 +72,7 @@ final class PartitionConsumer {
 
   void pollPartition() {
     if (state == State.POLLING) {
+      long sentNs = client.getScheduler().getNowNs();
       client.sendRequest(
           partition,
           new TopicRequest.Poll(
@@ -73,7 +81,7 @@ final class PartitionConsumer {
               TopicRequest.MAX_BATCH_COUNT,
               TopicRequest.MAX_WAIT_MS,
               LEASE_MS),
-          this::handlePollResponse);
+          response -> handlePollResponse(response, sentNs));
     }
   }
 
@@ -85,14 +93,14 @@ final class PartitionConsumer {
     }
   }
 
-  private void handlePollResponse(TopicResponse response) {
+  private void handlePollResponse(TopicResponse response, long sentNs) {
     if (state != State.POLLING) {
       return;
     }
     boolean wasUnavailable = isUnavailable;
     isUnavailable = hasFailureKind(response, FailureKind.UNAVAILABLE);
     switch (response) {
-      case Batch batch -> startHandler(new Lease(batch));
+      case Batch batch -> startHandler(new Lease(batch, sentNs));
       case Failure failure when !isUnavailable -> subscription.handleFailure(failure);
       case Failure failure when !wasUnavailable -> {
         LOG.warn("The subscriber of {} keeps trying: {}", subscription.name, failure.reason());
@@ -114,7 +122,9 @@ final class PartitionConsumer {
   /** Runs on the handler's thread. Returns false if the handler has thrown. */
   private boolean tryHandleBatch(Lease lease) {
     for (int index = 0;
-        index < lease.batch.messages().size() && !lease.isLost && !subscription.isStopping();
+        index < lease.batch.messages().size()
+            && client.getScheduler().getNowNs() - lease.expiryNs < 0
+            && !subscription.isStopping();
         index++) {
       if (!subscription.tryDeliverMessage(lease.batch.messages().get(index))) {
         return false;
@@ -124,23 +134,29 @@ final class PartitionConsumer {
     return true;
   }
 
-  /** A renewal also stores the progress. The lease outlasts the timeout of a renewal. */
   private void scheduleRenewal(Lease lease) {
+    lease.renewalTimer =
+        client.getScheduler().schedule(RENEWAL_INTERVAL_NS, () -> renewLease(lease));
+  }
+
+  /** Also stores the progress. A lease outlasts an outage, since a new leader restarts it. */
+  private void renewLease(Lease lease) {
     long renewedId = leaseId;
-    Consumer<TopicResponse> onRenewal =
+    long sentNs = client.getScheduler().getNowNs();
+    sendReceipt(
+        createReceipt(lease),
+        /* renewsLease= */ true,
         response -> {
-          if (response instanceof Failure) {
-            lease.isLost = true;
-          } else if (state == State.HANDLING && leaseId == renewedId) {
+          if (!(response instanceof Failure)) {
+            lease.expiryNs = sentNs + LEASE_NS;
+          } else if (!hasFailureKind(response, FailureKind.UNAVAILABLE)) {
+            lease.expiryNs = sentNs;
+            return;
+          }
+          if (state == State.HANDLING && leaseId == renewedId) {
             scheduleRenewal(lease);
           }
-        };
-    lease.renewalTimer =
-        client
-            .getScheduler()
-            .schedule(
-                RENEWAL_INTERVAL_NS,
-                () -> sendReceipt(createReceipt(lease), /* renewsLease= */ true, onRenewal));
+        });
   }
 
   private void acknowledgeBatch(Lease lease, boolean hasFailed) {

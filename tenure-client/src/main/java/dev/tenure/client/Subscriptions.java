@@ -5,13 +5,13 @@ import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.topic.TopicRequest;
 import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.topic.TopicResponse.FailureKind;
+import dev.tenure.core.topic.TopicResponse.NextCreation;
 import dev.tenure.core.topic.Topics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -59,7 +59,9 @@ public final class Subscriptions {
           subscription + " does not exist", FailureKind.NO_SUBSCRIPTION);
     }
     for (long creationId : creationIds) {
-      sendToAll(unused -> new TopicRequest.Delete(subscription, creationId));
+      TopicRequest deletion = new TopicRequest.Delete(subscription, creationId);
+      sendToFirst(deletion);
+      sendToOthers(deletion);
     }
   }
 
@@ -77,31 +79,75 @@ public final class Subscriptions {
         .toList();
   }
 
+  /** Partition 0 orders creations and deletions, and the other partitions follow it. */
   private void sendCreation(SubscriptionName subscription, int maxBacklogMib) {
-    sendToAll(id -> new TopicRequest.Create(subscription, id, maxBacklogMib));
+    var unused = getPartitionCount();
+    NextCreation next = startCreation(subscription, maxBacklogMib, /* completeName= */ "");
+    while (!next.subscription().equals(subscription)) {
+      completeCreation(next, /* maxBacklogMib= */ 0);
+      next = startCreation(subscription, maxBacklogMib, next.subscription().name());
+    }
+    completeCreation(next, maxBacklogMib);
+  }
+
+  private NextCreation startCreation(
+      SubscriptionName subscription, int maxBacklogMib, String completeName) {
+    long id = createId();
+    return sendToFirst(new TopicRequest.Create(subscription, id, maxBacklogMib, completeName))
+            instanceof NextCreation next
+        ? next
+        : new NextCreation(subscription, id);
+  }
+
+  /** Copies a subscription of partition 0 to the others, unless it is deleted meanwhile. */
+  private void completeCreation(NextCreation creation, int maxBacklogMib) {
+    SubscriptionName name = creation.subscription();
+    sendToOthers(new TopicRequest.Create(name, creation.creationId(), maxBacklogMib, null));
+    try {
+      sendToFirst(new TopicRequest.Poll(name, createId(), /* maxCount= */ 0, 0, 0));
+    } catch (SubscriptionException e) {
+      if (!e.isSubscriptionMissing()) {
+        throw e;
+      }
+      sendToOthers(new TopicRequest.Delete(name, creation.creationId()));
+    }
+  }
+
+  private long createId() {
+    CompletableFuture<Long> id = new CompletableFuture<>();
+    connection.useTopicClient(client -> id.complete(client.createId()));
+    return connection.await(id);
   }
 
   private List<PartitionBacklog> listPartitionBacklogs() {
-    return sendToAll(unused -> new TopicRequest.ListBacklogs()).stream()
+    return sendRequest(new TopicRequest.ListBacklogs(), 0, getPartitionCount()).stream()
         .flatMap(response -> ((TopicResponse.Backlogs) response).backlogs().stream())
         .toList();
   }
 
-  /** Sends every partition the request that {@code factory} creates from a random id. */
-  private List<TopicResponse> sendToAll(LongFunction<TopicRequest> factory) {
-    connection.requireBlockingAllowed();
-    int partitionCount = getPartitionCount();
+  private TopicResponse sendToFirst(TopicRequest request) {
+    return sendRequest(request, 0, 1).getFirst();
+  }
+
+  private void sendToOthers(TopicRequest request) {
+    sendRequest(request, 1, getPartitionCount());
+  }
+
+  /** Returns the responses of the partitions from {@code start} to before {@code end}. */
+  private List<TopicResponse> sendRequest(TopicRequest request, int start, int end) {
+    if (start == end) {
+      return List.of();
+    }
     CompletableFuture<List<TopicResponse>> future = new CompletableFuture<>();
     connection.useTopicClient(client -> {
-      TopicRequest request = factory.apply(client.createId());
       List<TopicResponse> received = new ArrayList<>();
-      for (int partition = 0; partition < partitionCount; partition++) {
+      for (int partition = start; partition < end; partition++) {
         client.sendRequest(
             partition,
             request,
             response -> {
               received.add(response);
-              if (received.size() == partitionCount) {
+              if (received.size() == end - start) {
                 future.complete(received);
               }
             });
@@ -116,7 +162,9 @@ public final class Subscriptions {
     return responses;
   }
 
+  /** Waits until the client is connected, so it precedes every request. */
   private int getPartitionCount() {
+    connection.requireBlockingAllowed();
     try {
       return Topics.getPartitionCount(connection.getShardLayout().hashShardCount());
     } catch (RefusedException e) {

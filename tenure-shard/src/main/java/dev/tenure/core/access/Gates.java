@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,23 @@ public final class Gates {
       contexts.add(writer.claims.context());
     }
     return contexts;
+  }
+
+  /**
+   * Returns a test of whether the writers that now hold a context that {@code filter} accepts have
+   * all released it. Later writers are not delayed.
+   */
+  public BooleanSupplier trackWriters(Predicate<ContextKey> filter) {
+    List<ContextRequest> writers = new ArrayList<>();
+    for (ContextRequest writer = firstWriter; writer != null; writer = writer.nextWriter) {
+      if (filter.test(writer.claims.context())) {
+        writers.add(writer);
+      }
+    }
+    return () -> {
+      writers.removeIf(writer -> writer.state != ContextRequest.State.HELD);
+      return writers.isEmpty();
+    };
   }
 
   /** Returns how many writers have waited at {@code gate}, or are now queued for its contexts. */

@@ -102,7 +102,12 @@ public final class LeaderTerm implements FlowHost {
     this.partitions =
         new PartitionLog(log, links.getShardLayout().hashShardCount(), environment.counters());
     this.subscriptions =
-        new SubscriptionServer(log, partitions, environment.scheduler(), environment.counters());
+        new SubscriptionServer(
+            log,
+            partitions,
+            accessTable.getGates()::trackWriters,
+            environment.scheduler(),
+            environment.counters());
     this.units = new ShardUnits(this, log, accessTable.getValidator());
   }
 

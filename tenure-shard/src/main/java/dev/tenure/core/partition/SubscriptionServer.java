@@ -19,6 +19,7 @@ import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.topic.TopicResponse.Failure;
 import dev.tenure.core.topic.TopicResponse.FailureKind;
 import dev.tenure.core.topic.Topics;
+import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,10 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +50,17 @@ public final class SubscriptionServer {
   private static final int MAX_WAITER_COUNT = 1_024;
 
   private static final long DELETION_INTERVAL_NS = 1_000_000;
+  private static final long APPEND_POLL_INTERVAL_NS = 5_000_000;
+
+  /** The client resends a request more often than this. */
+  private static final long APPEND_TIMEOUT_NS = 3_000_000_000L;
+
   private static final TopicResponse DONE = new TopicResponse.Done();
+
+  /** Tells when the events that now write some contexts have been applied or released. */
+  public interface WriterTracker {
+    BooleanSupplier trackWriters(Predicate<ContextKey> filter);
+  }
 
   private record Waiter(
       Poll poll, Consumer<TopicResponse> callback, Scheduler.Cancellable timeout) {}
@@ -66,6 +80,7 @@ public final class SubscriptionServer {
 
   private final ShardLog log;
   private final PartitionLog partitions;
+  private final WriterTracker writers;
   private final PartitionReader reader;
   private final Scheduler scheduler;
   private final Counters counters;
@@ -76,9 +91,14 @@ public final class SubscriptionServer {
   private boolean isClosed;
 
   public SubscriptionServer(
-      ShardLog log, PartitionLog partitions, Scheduler scheduler, Counters counters) {
+      ShardLog log,
+      PartitionLog partitions,
+      WriterTracker writers,
+      Scheduler scheduler,
+      Counters counters) {
     this.log = log;
     this.partitions = partitions;
+    this.writers = writers;
     this.reader = partitions.reader;
     this.scheduler = scheduler;
     this.counters = counters;
@@ -101,8 +121,12 @@ public final class SubscriptionServer {
     }
     switch (request) {
       case ListBacklogs _ -> answerAfterConfirmation(listBacklogs(), callback);
-      case Create create -> answerAfterConfirmation(createSubscription(create), callback);
-      case Delete delete -> answerAfterConfirmation(deleteSubscription(delete), callback);
+      case Create create when reader.findSubscription(create.subscription()) != null ->
+          answerAfterConfirmation(createSubscription(create), callback);
+      case Create create ->
+          answerAfterAppends(create.subscription(), () -> createSubscription(create), callback);
+      case Delete delete ->
+          answerAfterAppends(delete.subscription(), () -> deleteSubscription(delete), callback);
       case Acknowledge acknowledge -> answerAfterConfirmation(applyReceipt(acknowledge), callback);
       case Poll poll -> addWaiter(poll, callback);
     }
@@ -114,6 +138,31 @@ public final class SubscriptionServer {
 
   private void answerAfterConfirmation(TopicResponse response, Consumer<TopicResponse> callback) {
     log.runAfterConfirmation(() -> callback.accept(response));
+  }
+
+  /**
+   * Runs {@code action} once the partition has every message that may have been acknowledged
+   * already. A client can learn a decision before the partition does.
+   */
+  private void answerAfterAppends(
+      SubscriptionName name, Supplier<TopicResponse> action, Consumer<TopicResponse> callback) {
+    runAfterRelease(
+        writers.trackWriters(context ->
+            SystemContexts.isPublication(context) && Topics.getTopic(context).equals(name.topic())),
+        scheduler.getNowNs() + APPEND_TIMEOUT_NS,
+        () -> answerAfterConfirmation(action.get(), callback));
+  }
+
+  private void runAfterRelease(BooleanSupplier isReleased, long deadlineNs, Runnable action) {
+    if (isClosed) {
+      return;
+    }
+    if (isReleased.getAsBoolean()) {
+      action.run();
+    } else if (scheduler.getNowNs() - deadlineNs < 0) {
+      scheduler.schedule(
+          APPEND_POLL_INTERVAL_NS, () -> runAfterRelease(isReleased, deadlineNs, action));
+    }
   }
 
   private TopicResponse listBacklogs() {
@@ -132,7 +181,16 @@ public final class SubscriptionServer {
       if (request.maxBacklogMib() != 0) {
         partitions.writeSubscription(name, existing.withMaxBytes(maxBytes));
       }
-      return DONE;
+      return createAnswer(request, name, existing.creationId());
+    }
+    String completeName = request.completeName();
+    if (completeName != null) {
+      Map<SubscriptionName, SubscriptionRecord> others = reader.readSubscriptions(name.topic());
+      for (Map.Entry<SubscriptionName, SubscriptionRecord> other : others.entrySet()) {
+        if (others.size() == 1 && !other.getKey().name().equals(completeName)) {
+          return createAnswer(request, other.getKey(), other.getValue().creationId());
+        }
+      }
     }
     if (log.getStore().getUnitCount(SystemContexts.SUBSCRIPTIONS)
         >= Topics.MAX_SUBSCRIPTION_COUNT) {
@@ -145,7 +203,12 @@ public final class SubscriptionServer {
     Position position = partition.hasSubscription() ? partition.end() : partition.start();
     partitions.writeSubscription(
         name, new SubscriptionRecord(request.creationId(), maxBytes, position, 0, 0));
-    return DONE;
+    return createAnswer(request, name, request.creationId());
+  }
+
+  private static TopicResponse createAnswer(
+      Create request, SubscriptionName next, long creationId) {
+    return request.completeName() == null ? DONE : new TopicResponse.NextCreation(next, creationId);
   }
 
   private TopicResponse deleteSubscription(Delete request) {

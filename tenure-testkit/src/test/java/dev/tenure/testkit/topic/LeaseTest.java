@@ -19,7 +19,9 @@ import dev.tenure.core.topic.Topics;
 import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.testkit.SimulatedClient;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,6 +120,46 @@ class LeaseTest {
 
     connection.close();
     cluster.runUntil(() -> receivedIds.size() == 2, "the second subscriber has the batch");
+  }
+
+  @Test
+  void slowHandlerKeepsItsLeaseThroughAnOutageThatOutlastsARenewal() {
+    List<Runnable> stalledHandlers = new ArrayList<>();
+    new TenureClient(new StallingConnection(cluster.addClient(), stalledHandlers))
+        .subscribe(TOPIC, NAME.name(), String.class, _ -> {});
+    cluster.runUntil(() -> !stalledHandlers.isEmpty(), "the subscriber has the batch");
+
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(12));
+    cluster.getNodes().forEach(SimulatedNode::restart);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(pollPartition(2)).isInstanceOf(TopicResponse.Done.class);
+  }
+
+  @Test
+  void subscriberStartsNoMessageAfterItsLeaseMayHaveExpired() {
+    List<Runnable> stalledHandlers = new ArrayList<>();
+    List<String> receivedIds = new ArrayList<>();
+    SimulatedClient connection = cluster.addClient();
+    new TenureClient(new StallingConnection(connection, stalledHandlers))
+        .subscribe(TOPIC, NAME.name(), String.class, message -> receivedIds.add(message.getId()));
+    cluster.runUntil(() -> !stalledHandlers.isEmpty(), "the subscriber has the batch");
+    // The first renewal takes effect, and its answer arrives late. No later one is sent meanwhile.
+    PacketFilter replies =
+        cluster
+            .getNetwork()
+            .holdPackets(packet -> packet.destination().equals(connection.getAddress()));
+    cluster.runFor(Duration.ofMillis(1_200));
+    cluster.getNetwork().holdPackets(packet -> packet.sender().equals(connection.getAddress()));
+    cluster.runFor(Duration.ofSeconds(6));
+    replies.releasePackets();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(pollPartition(2)).isInstanceOf(Batch.class);
+
+    stalledHandlers.getFirst().run();
+
+    assertThat(receivedIds).isEmpty();
   }
 
   private TopicResponse pollPartition(long leaseId) {

@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Message;
+import org.jspecify.annotations.Nullable;
 
 /** A request to the leader of one partition. Repeating it loses no message. */
 public sealed interface TopicRequest extends Message {
@@ -16,7 +17,11 @@ public sealed interface TopicRequest extends Message {
     return switch (tag) {
       case 0 -> new ListBacklogs();
       case 1 ->
-          new Create(SubscriptionName.readFrom(reader), reader.readLong(), reader.readVarInt());
+          new Create(
+              SubscriptionName.readFrom(reader),
+              reader.readLong(),
+              reader.readVarInt(),
+              reader.hasRemaining() ? reader.readString() : null);
       case 2 -> new Delete(SubscriptionName.readFrom(reader), reader.readLong());
       case 3 ->
           new Poll(
@@ -44,12 +49,22 @@ public sealed interface TopicRequest extends Message {
    * Creates a subscription unless it exists.
    *
    * @param maxBacklogMib for all partitions together. 0 keeps the current or the default limit
+   * @param completeName present only in a request to partition 0, which orders the creations: a
+   *     subscription that every partition has, or the empty string. The answer is then {@link
+   *     TopicResponse.NextCreation}. Version 8 ignores this component, and answers as without it
    */
-  record Create(SubscriptionName subscription, long creationId, int maxBacklogMib)
+  record Create(
+      SubscriptionName subscription,
+      long creationId,
+      int maxBacklogMib,
+      @Nullable String completeName)
       implements TopicRequest {
     @Override
     public void writeTo(ByteWriter writer) {
       subscription.writeTo(writer.writeByte(1)).writeLong(creationId).writeVarInt(maxBacklogMib);
+      if (completeName != null) {
+        writer.writeString(completeName);
+      }
     }
   }
 

@@ -15,6 +15,7 @@ public sealed interface TopicResponse extends Message {
       case 1 -> new Failure(reader.readEnum(FailureKind.values()), reader.readString());
       case 2 -> new Batch(reader.readVarLong(), reader.readList(TopicMessage::readFrom));
       case 3 -> new Backlogs(reader.readList(PartitionBacklog::readFrom));
+      case 4 -> new NextCreation(SubscriptionName.readFrom(reader), reader.readLong());
       default -> throw new MalformedDataException("unknown topic response " + tag);
     };
   }
@@ -37,6 +38,17 @@ public sealed interface TopicResponse extends Message {
     @Override
     public void writeTo(ByteWriter writer) {
       writer.writeByte(0);
+    }
+  }
+
+  /**
+   * The subscription that the other partitions must get next. It is the requested one, or else the
+   * topic's only one, which must be complete first so that it gets all retained messages.
+   */
+  record NextCreation(SubscriptionName subscription, long creationId) implements TopicResponse {
+    @Override
+    public void writeTo(ByteWriter writer) {
+      subscription.writeTo(writer.writeByte(4)).writeLong(creationId);
     }
   }
 
