@@ -65,10 +65,6 @@ public final class CollectionField {
     this.host = host;
     this.siblings = siblings;
     ContextUnits units = host.getUnits();
-    if (!field.isFinal()) {
-      // The header decides the layout, which a null test reads without claiming any other unit.
-      units.claimHeader();
-    }
     this.defaultLayout = isAdded ? FieldLayout.Simple.UNASSIGNED : FieldLayout.Simple.PLAIN;
     this.storedLayout =
         Objects.requireNonNullElse(FieldLayout.readLayout(field, units, host), defaultLayout);
@@ -226,7 +222,7 @@ public final class CollectionField {
   public static void loadDependentViews(
       FieldModel field, CollectionHost host, SiblingFields siblings) {
     ContextUnits units = host.getUnits();
-    if (field.isFinal() || units.peekLayoutMask() == 0) {
+    if (field.isFinal() || units.readLayoutMask() == 0) {
       return;
     }
     for (FieldModel sibling : siblings.listFields()) {

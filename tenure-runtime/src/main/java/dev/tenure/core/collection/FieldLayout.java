@@ -52,7 +52,7 @@ sealed interface FieldLayout {
   /** Returns null if {@code field} has no layout unit. */
   static @Nullable FieldLayout readLayout(
       FieldModel field, ContextUnits units, ContextResolver resolver) {
-    if ((units.peekLayoutMask() & getMaskBit(field.getId())) == 0) {
+    if ((units.readLayoutMask() & getMaskBit(field.getId())) == 0) {
       return null;
     }
     CollectionModel model = field.getCollection();

@@ -101,6 +101,11 @@ final class ContextFields implements SiblingFields {
       return counter;
     }
     Counter counter = units.openCounter(field.getUnitKey());
+    if (counter.peekValue() != (int) counter.peekValue()
+        && field.getField().getType() == int.class) {
+      // The view is stale, and the code sees a truncated value, to which no interval applies.
+      var _ = counter.readExact("a cached value outside the range of an int");
+    }
     slots[field.getIndex()] = counter;
     return counter;
   }

@@ -42,7 +42,6 @@ final class ContextInstance extends ContextState
   private boolean isReplaced;
 
   private boolean isDeleted;
-  private boolean isExistenceProven;
 
   /** The members that a constructor stored before it assigned the id, which their edges need. */
   private @Nullable List<ContextKey> earlyMembers;
@@ -124,13 +123,8 @@ final class ContextInstance extends ContextState
 
   /** Notes that the footprint has an edge from this context that names {@code incarnation}. */
   void noteProvenIncarnation(long incarnation) {
-    isExistenceProven |= units != null && units.peekIncarnation() == incarnation;
-  }
-
-  /** Guards the existence, class and constants that the run saw, unless an edge does so. */
-  void claimExistence() {
-    if (units != null && !isExistenceProven) {
-      units.claimHeader();
+    if (units != null) {
+      units.noteProvenIncarnation(incarnation);
     }
   }
 

@@ -140,7 +140,7 @@ final class ContextMover {
             if (queue.size() < maxQueueSize
                 && policy.takesMember(owner.getKey(), key)
                 && visited.add(key)) {
-              ContextUnits member = transaction.openContext(key);
+              ContextUnits member = transaction.peekContext(key);
               // The choice of members affects no result, so it needs no guard.
               if (member.isResident()
                   && member.getShard() == owner.getShard()

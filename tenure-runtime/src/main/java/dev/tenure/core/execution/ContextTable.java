@@ -107,7 +107,6 @@ final class ContextTable implements ContextResolver, AutoCloseable {
         ContextUnits units = openExistingContext(key);
         int classId = units.peekHeader().classId();
         instance = new ContextInstance(this, catalog.getConcreteClass(classId, key), key);
-        // The run now depends on the header, which an instance claims once it has its units.
         instance.setUnits(units);
       } else {
         instance = new ContextInstance(this, contextClass, key);
@@ -124,20 +123,12 @@ final class ContextTable implements ContextResolver, AutoCloseable {
     }
   }
 
-  /** See {@link ContextInstance#claimExistence}. */
-  void claimExistence() {
-    for (int index = 0; index < instances.getCount(); index++) {
-      instances.getValue(index).claimExistence();
-    }
-  }
-
   /**
    * Returns the object of the context {@code key}, or null if it does not exist or is discarded.
    */
   @Nullable Object findContext(ContextKey key) {
     ContextUnits units = transaction.openContext(key);
     if (!units.isResident()) {
-      units.claimHeader();
       return null;
     }
     ContextInstance instance = getInstance(key);
@@ -148,7 +139,6 @@ final class ContextTable implements ContextResolver, AutoCloseable {
   ContextUnits openExistingContext(ContextKey key) {
     ContextUnits units = transaction.openContext(key);
     if (!units.isResident()) {
-      units.claimHeader();
       throw catalog.createNotFoundException(key);
     }
     return units;
@@ -157,7 +147,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
   ContextState beginConstruction(ContextObject object) {
     ContextClass contextClass =
         catalog.getContextClass(catalog.getSchema().getClassModel(object.getClass()).getId());
-    // An event creates a key at most once, so its time and seed tell two incarnations apart.
+    // An event creates a key at most once, so its seed tells two incarnations apart.
     Header.Resident header =
         Header.Resident.ofNewContext(
             contextClass.model.getId(),
@@ -275,6 +265,11 @@ final class ContextTable implements ContextResolver, AutoCloseable {
     isFlushingFinalValues = false;
   }
 
+  /** Includes the deleted contexts, whose fields remain usable and whose members may be walked. */
+  void flushOwnedMembers() {
+    flushInstances(instance -> !instance.hasFailedConstruction());
+  }
+
   void flushMutableValues() {
     flushInstances(instance -> !instance.isDiscarded());
   }
@@ -315,9 +310,14 @@ final class ContextTable implements ContextResolver, AutoCloseable {
         struct,
         members.stream()
             .filter(member -> !member.holdsContexts())
-            .filter(member ->
-                !catalog.getDrops().contains(new Drop(Drop.Kind.MEMBER, classId, member.id())))
+            .filter(member -> !isDropped(new Drop(Drop.Kind.MEMBER, classId, member.id())))
             .toList());
+  }
+
+  /** A cached constant has no guard, and so can have a member whose purge has finished. */
+  private boolean isDropped(Drop member) {
+    return catalog.getDrops().contains(member)
+        || catalog.getDrops().contains(member.withKind(Drop.Kind.ERASED_MEMBER));
   }
 
   List<UnknownMember> getUnknownMembers(Object struct) {

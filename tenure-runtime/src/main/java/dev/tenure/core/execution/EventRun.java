@@ -319,7 +319,6 @@ final class EventRun implements RunHandler {
       new Prefetcher(catalog, transaction).prefetchContexts(table.getInstances(), invocation);
       return RunResult.Incomplete.CACHE_MISS;
     }
-    table.claimExistence();
     boolean mayGetMoreSteps =
         abortReason == AbortReason.STEPS_EXHAUSTED
             && input.stepBudget() < EventInput.MAX_FOLLOW_UP_STEPS;

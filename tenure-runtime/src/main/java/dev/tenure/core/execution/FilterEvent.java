@@ -37,7 +37,6 @@ final class FilterEvent {
         ids,
         id -> {
           ContextUnits context = transaction.openContext(new ContextKey(filter.rootId(), id));
-          context.claimHeader();
           ClassModel concrete =
               context.isResident() ? schema.findClass(context.peekHeader().classId()) : null;
           if (concrete != null

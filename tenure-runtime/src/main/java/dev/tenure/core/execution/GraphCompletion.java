@@ -93,7 +93,6 @@ final class GraphCompletion {
       throw catalog.createStillOwnedException(members.getFirst(), ownerKey);
     }
     ContextUnits owner = transaction.openContext(ownerKey);
-    owner.claimHeader();
     if (owner.isResident() && !deleted.contains(owner)) {
       if (countBytes(deletedUnits) <= MAX_HANDED_DOWN_BYTES) {
         transaction.getView().announceFullScan(owner.getShard(), ownerKey);

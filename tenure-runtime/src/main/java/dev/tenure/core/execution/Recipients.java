@@ -79,7 +79,6 @@ final class Recipients {
       if (units.isResident() && isAddressed(recipient, units.peekHeader())) {
         continue;
       }
-      units.claimHeader();
       if (followUp.isTimer()
           && recipient.context().equals(followUp.invocation().target())
           && recipient.incarnation() != null) {
@@ -114,16 +113,7 @@ final class Recipients {
       // The constructor has guarded the absence of the header.
       return Optional.empty();
     }
-    ContextUnits units;
-    if (instance != null
-        && transaction.isOpen(context)
-        && transaction.openContext(context).isResident()) {
-      // The run guards the existence of its instances.
-      units = instance.getUnits();
-    } else {
-      units = transaction.openContext(context);
-      units.claimHeader();
-    }
+    ContextUnits units = transaction.openContext(context);
     return units.isResident()
         ? Optional.of(new Recipient(context, units.peekHeader().incarnation()))
         : Optional.empty();

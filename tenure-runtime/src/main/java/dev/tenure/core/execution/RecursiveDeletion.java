@@ -25,7 +25,7 @@ final class RecursiveDeletion {
   static void deleteContexts(ContextInstance root, ContextTable table) {
     root.checkUse();
     // A change in place may have added or removed a member.
-    table.flushMutableValues();
+    table.flushOwnedMembers();
     List<ContextInstance> instances =
         new RecursiveDeletion(table)
             .selectContexts(root.getKey()).stream().map(table::getInstance).toList();
@@ -65,7 +65,6 @@ final class RecursiveDeletion {
 
   /** Reads, and so guards, few owners beyond the first that remains. */
   private boolean isOrphan(ContextUnits member) {
-    member.claimHeader();
     for (int limit = INITIAL_OWNER_LIMIT; member.isResident(); limit *= 2) {
       List<ContextKey> owners = graph.readOwners(member, limit);
       if (!owners.stream().allMatch(this::isDeleted)) {

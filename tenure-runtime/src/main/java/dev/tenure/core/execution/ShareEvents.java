@@ -36,7 +36,6 @@ public final class ShareEvents {
     this.transaction = table.getTransaction();
     this.key = key;
     this.home = transaction.openContext(key.context());
-    home.claimHeader();
   }
 
   /**

@@ -79,7 +79,7 @@ public final class EdgeOrderRepair {
       ContextUnits owner = graph.findContext(ownerKey);
       // A forced recovery can leave the record of an edge that no field of the owner has.
       if (owner != null
-          && owner.peekHeader().level() >= member.peekHeader().level()
+          && owner.readLevel() >= member.readLevel()
           && graph.readMembers(owner).contains(task.member())) {
         new LevelAdjustment(graph, owner, member).restoreOrder();
       }

@@ -142,7 +142,7 @@ final class LevelAdjustment {
   }
 
   private static long getLevel(ContextUnits context) {
-    return context.peekHeader().level();
+    return context.readLevel();
   }
 
   private static void writeLevel(ContextUnits context, long level) {

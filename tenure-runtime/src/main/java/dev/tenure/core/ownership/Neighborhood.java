@@ -87,7 +87,7 @@ public record Neighborhood(
     return new Vertex(
         graph.getCatalog().describeContext(context.getKey()),
         context.getShard(),
-        context.peekHeader().level(),
+        context.readLevel(),
         !context.openCounter(Dominators.OPEN_COUNT_KEY).isPositive());
   }
 }

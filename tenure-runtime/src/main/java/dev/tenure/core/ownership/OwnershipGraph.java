@@ -43,7 +43,7 @@ public final class OwnershipGraph {
     int referenceCount = readReferenceCount(member, edgeKey);
     owner.claimHeader();
     if (referenceCount == 0) {
-      if (owner.peekHeader().level() >= member.peekHeader().level()) {
+      if (owner.readLevel() >= member.readLevel()) {
         new LevelAdjustment(this, owner, member).restoreOrder();
       }
       changedMembers.add(member);
@@ -96,9 +96,9 @@ public final class OwnershipGraph {
   /** Returns and guards the members of {@code owner}, each as often as it is referenced. */
   public List<ContextKey> readMembers(ContextUnits owner) {
     List<Unit> units = new ArrayList<>();
-    for (ContextCatalog.KeyRange range : catalog.getMemberRanges(owner.peekHeader().classId())) {
-      owner.forEachUnit(range.from(), range.to(), units::add);
-    }
+    transaction.forEachBatchingMisses(
+        catalog.getMemberRanges(owner.peekHeader().classId()),
+        range -> owner.forEachUnit(range.from(), range.to(), units::add));
     return findMembers(owner, units);
   }
 
@@ -160,10 +160,9 @@ public final class OwnershipGraph {
     return catalog;
   }
 
-  /** Returns the units of {@code context}, or null if it does not exist, and guards its header. */
+  /** Returns the units of {@code context}, or null if it does not exist. */
   @Nullable ContextUnits findContext(ContextKey context) {
     ContextUnits units = transaction.openContext(context);
-    units.claimHeader();
     return units.isResident() ? units : null;
   }
 

@@ -43,7 +43,7 @@ public final class OwnershipPaths {
     Set<ContextKey> ancestors = new HashSet<>();
     for (int index = -1; index < steps.size(); index++) {
       Step below = index < 0 ? null : steps.get(index);
-      ContextUnits member = below == null ? start : transaction.openContext(below.owner());
+      ContextUnits member = below == null ? start : transaction.peekContext(below.owner());
       List<Unit> edges =
           member.peekStoredUnits(UnitKeys.OWNERS, UnitKeys.ENTRIES, false, Transaction.MAX_UNITS);
       transaction.countSteps(edges.size());

@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The context's row is found once. The units in its <em>page</em> are then read in place, and
  * only later ones, such as the entries of a large collection, through the view.
  *
- * <p>A {@code read} method guards what it returns, and a {@code peek} method does not. Any method
- * may abort the run at a cache miss or a limit. A later run reuses the object and its counters.
+ * <p>{@link Transaction#openContext} guards the context's existence, class and incarnation. Beyond
+ * that, a {@code read} method guards what it returns, and a {@code peek} method does not. Any
+ * method may abort the run at a cache miss or a limit. A later run reuses the object and its
+ * counters.
  */
 public final class ContextUnits extends ContextRow {
   private static final int SCAN_PAGE_UNITS = 4096;
@@ -56,6 +58,9 @@ public final class ContextUnits extends ContextRow {
   private @Nullable Header writtenHeader;
   private boolean isHeaderWritten;
   private boolean isHeaderClaimed;
+  private boolean isExistenceClaimed;
+  private boolean isExistenceProven;
+  private boolean hasReadConstant;
 
   ContextUnits(BufferedUnits buffer) {
     this.buffer = buffer;
@@ -89,6 +94,9 @@ public final class ContextUnits extends ContextRow {
     clearRow();
     discardHeaderWrite();
     isHeaderClaimed = false;
+    isExistenceClaimed = false;
+    isExistenceProven = false;
+    hasReadConstant = false;
   }
 
   @Override
@@ -128,12 +136,15 @@ public final class ContextUnits extends ContextRow {
     shard = homeShard;
   }
 
-  /** Returns whether the context lives on this shard, with no guard. */
+  /** Returns whether the context lives on this shard. */
   public boolean isResident() {
     return isHeaderWritten ? writtenHeader instanceof Header.Resident : isStoredResident();
   }
 
-  /** Returns the header of a context that {@link #isResident}, with no guard. */
+  /**
+   * Returns the header of a context that {@link #isResident}, with no guard of its level or
+   * layouts.
+   */
   public Header.Resident peekHeader() {
     Header header = isHeaderWritten ? writtenHeader : decodeStoredHeader();
     if (header instanceof Header.Resident resident) {
@@ -143,23 +154,33 @@ public final class ContextUnits extends ContextRow {
         "context " + key + " has header " + header + " on shard " + shard);
   }
 
-  /** Returns that component of {@link #peekHeader}. */
-  public long peekIncarnation() {
-    return isHeaderWritten || !isStoredResident()
-        ? peekHeader().incarnation()
-        : storedHeader.getIncarnation();
+  /** Returns that component of the header. */
+  public long readLevel() {
+    claimHeader();
+    return peekHeader().level();
   }
 
-  /** Returns that component of {@link #peekHeader}. */
-  public int peekLayoutMask() {
+  /** Returns that component of the header. */
+  public int readLayoutMask() {
+    claimHeader();
     return isHeaderWritten || !isStoredResident()
         ? peekHeader().layoutMask()
         : storedHeader.getLayoutMask();
   }
 
-  /** Guards the header even if the run claims no other unit of this context. */
+  /** Guards the whole header, even if an edge proves that the context exists. */
   public void claimHeader() {
     isHeaderClaimed = true;
+  }
+
+  /** Guards the existence, class and constants: by the header, unless an edge proves them. */
+  void claimExistence() {
+    isExistenceClaimed = true;
+  }
+
+  /** Notes that the footprint has an edge from this context that names {@code incarnation}. */
+  public void noteProvenIncarnation(long incarnation) {
+    isExistenceProven |= isStoredResident() && storedHeader.getIncarnation() == incarnation;
   }
 
   /** Replaces the header, or deletes it if {@code newHeader} is null. */
@@ -199,6 +220,7 @@ public final class ContextUnits extends ContextRow {
    */
   public @Nullable Object decodeConstant(
       byte[] unitKey, ValueCodec codec, ContextResolver resolver) {
+    hasReadConstant = true;
     if (isInPage(unitKey)) {
       int index = findIndex(unitKey);
       if (index >= 0) {
@@ -283,6 +305,12 @@ public final class ContextUnits extends ContextRow {
     Counter counter = buffer.findCounter(unit);
     if (counter == null) {
       loadStoredValue(unit, unitKey);
+      if (buffer.isStored(unit)
+          && !CounterCodec.isCounter(
+              buffer.getStoredArray(unit, getPageData()), buffer.getStoredOffset(unit))) {
+        // It is a marker, or the cached value of an erased field, which may not decode.
+        guardUnit(unit, unitKey, BufferedUnits.ON_VALUE);
+      }
       counter =
           isSplit(unit)
               ? getTransaction().openSplitCounter(this, unitKey)
@@ -340,9 +368,13 @@ public final class ContextUnits extends ContextRow {
     byte[] start = from;
     while (true) {
       List<Unit> page = scanPage(start, to, false, SCAN_PAGE_UNITS);
-      getTransaction().countSteps(page.size());
+      boolean isLastPage = StateView.isLastPage(page, SCAN_PAGE_UNITS);
+      // After a miss counting throws, and would keep a batch from requesting the next range.
+      if (!isLastPage || !getTransaction().hasMissed()) {
+        getTransaction().countSteps(page.size());
+      }
       page.forEach(action);
-      if (StateView.isLastPage(page, SCAN_PAGE_UNITS)) {
+      if (isLastPage) {
         return;
       }
       start = UnitKeys.getSuccessor(page.getLast().key());
@@ -477,13 +509,20 @@ public final class ContextUnits extends ContextRow {
     }
     footprint.isRemote = shard != getTransaction().getView().getCoordinatorShard();
     footprint.keepsEqualAssignments = getTransaction().getView().hasReadTime();
-    if (footprint.writeUnitClaims(rootRecord, getPageData(), isNew) || isHeaderClaimed) {
+    if (footprint.writeUnitClaims(rootRecord, getPageData(), isNew) || needsHeaderGuard()) {
 
       footprint.finishContext(
           shard, context, isStoredResident() ? storedHeader.getLevel() : 0, isReadInPlace());
     } else {
       footprint.discardContext();
     }
+  }
+
+  /** A constant may be the time of the creation, which only the header orders before this run's. */
+  private boolean needsHeaderGuard() {
+    return isHeaderClaimed
+        || (isExistenceClaimed && !isExistenceProven)
+        || (hasReadConstant && getTransaction().getView().hasReadTime());
   }
 
   /** Returns whether everything that the run has seen here is from the coordinator's store. */

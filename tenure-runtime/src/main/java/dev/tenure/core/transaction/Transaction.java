@@ -118,9 +118,16 @@ public final class Transaction implements AutoCloseable {
 
   /**
    * Returns the units of {@code context} at its home shard, or at its hash shard if it does not
-   * exist. This alone claims nothing.
+   * exist. Guards whether it exists, and its class and incarnation.
    */
   public ContextUnits openContext(ContextKey context) {
+    ContextUnits units = peekContext(context);
+    units.claimExistence();
+    return units;
+  }
+
+  /** Like {@link #openContext} with no guard, for a search on which no outcome depends. */
+  public ContextUnits peekContext(ContextKey context) {
     ContextUnits units = getMemory().homeUnits.findValue(context);
     if (units == null) {
       units = loadContext(context);
@@ -166,7 +173,6 @@ public final class Transaction implements AutoCloseable {
     if (isOpen(key) || view.readUnitOrAssume(hashShard, key, UnitKeys.HEADER, null) != null) {
       ContextUnits existing = openContext(key);
       if (existing.isNew() || existing.hasStoredHeader()) {
-        existing.claimHeader();
         return false;
       }
     }
@@ -463,7 +469,7 @@ public final class Transaction implements AutoCloseable {
     return false;
   }
 
-  private boolean hasMissed() {
+  boolean hasMissed() {
     return scope.getAbortReason() == AbortReason.CACHE_MISS;
   }
 

@@ -210,10 +210,15 @@ public final class GuardValidator {
     return false;
   }
 
-  /** Returns the counter of {@code context} at the key of {@code counterClaim}. */
+  /**
+   * Returns the counter of {@code context} at the key of {@code counterClaim}, or 0 if it is split.
+   * Every interval fails its validation then, whatever access it gets.
+   */
   long readCounter(ContextKey context, ClaimCursor counterClaim) {
     selectRow(context);
-    return findUnit(counterClaim) ? CounterCodec.decode(row.getData(), row.getValueOffset()) : 0;
+    return findUnit(counterClaim) && CounterCodec.isCounter(row.getData(), row.getValueOffset())
+        ? CounterCodec.decode(row.getData(), row.getValueOffset())
+        : 0;
   }
 
   private void selectRow(ContextKey context) {

@@ -74,7 +74,7 @@ final class WriteTimes {
     }
     long boundUs = 0;
     for (ContextClaims claims : demand.contexts()) {
-      if (!claims.context().isSystem()
+      if (hasWriteTimes(claims.context())
           && demand.timeUs() <= ceilingsUs[getBucket(claims.context())]) {
         boundUs = Math.max(boundUs, findBoundUs(claims));
       }
@@ -108,12 +108,12 @@ final class WriteTimes {
    * whether there are any. They also need {@link #raiseLatestTime}.
    */
   boolean recordUnitTimes(ContextClaims claims, int start, int end, long timeUs) {
-    if (timeUs == Demand.NO_TIME || claims.context().isSystem()) {
+    if (timeUs == Demand.NO_TIME || !hasWriteTimes(claims.context())) {
       return false;
     }
     boolean hasWritten = false;
     // The header's time applies to the other units.
-    int recordedEnd = claim.moveToFirst(claims).hasEffect() ? claim.getClaimEnd() : end;
+    int recordedEnd = writesHeader(claims) ? claim.getClaimEnd() : end;
     for (claim.moveTo(claims, start, recordedEnd); claim.advanceToUpdate(); ) {
       if (isExclusiveWrite(claim)) {
         putTime(hashUnit(claims.context(), claim), timeUs);
@@ -133,6 +133,16 @@ final class WriteTimes {
     }
   }
 
+  /** A standing copy is read in place of its original, and so has a time too. */
+  private static boolean hasWriteTimes(ContextKey context) {
+    return !context.isSystem() || context.equals(SystemContexts.STANDING_COPIES);
+  }
+
+  /** Moves {@link #claim} to the first of {@code claims}. */
+  private boolean writesHeader(ContextClaims claims) {
+    return claim.moveToFirst(claims).hasEffect() && !claims.context().isSystem();
+  }
+
   /** An addition to a counter that the run read exactly excludes other writers too. */
   private static boolean isExclusiveWrite(ClaimCursor claim) {
     return claim.hasEffect()
@@ -141,7 +151,7 @@ final class WriteTimes {
 
   private long findBoundUs(ContextClaims claims) {
     ContextKey context = claims.context();
-    if (claim.moveToFirst(claims).hasEffect()) {
+    if (writesHeader(claims)) {
       return getTimeUs(hashUnit(context, ANY_UNIT));
     }
     long boundUs = floorsUs[getBucket(context)];

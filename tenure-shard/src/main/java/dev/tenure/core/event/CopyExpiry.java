@@ -2,6 +2,7 @@ package dev.tenure.core.event;
 
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Plan;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -120,6 +121,6 @@ final class CopyExpiry {
       contexts.add(new ContextClaims(homeShard, context, 0, claims));
     });
     new OptionalCommit(leader, coordinator, "standing.expiries", () -> busyShards.remove(homeShard))
-        .preparePlan(contexts);
+        .preparePlan(Plan.of(contexts));
   }
 }

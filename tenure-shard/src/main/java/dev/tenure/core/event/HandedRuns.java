@@ -17,6 +17,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -121,8 +122,9 @@ final class HandedRuns {
   }
 
   /**
-   * Runs the event on a cache in which the counter {@code key} is just beyond the nearer of the
-   * bounds {@code min} and {@code max}. Returns null if that is far, or the run cannot be sent.
+   * Runs the event on a view in which the counter {@code key} is just beyond the nearer of the
+   * bounds {@code min} and {@code max}. Returns null if that is far, may not fit the field's type,
+   * or the run cannot be sent.
    */
   private static RunResult.@Nullable Planned runBeyondBound(
       EventCoordinator events,
@@ -137,27 +139,22 @@ final class HandedRuns {
     planner.advanceSeed();
     EventInput input = planner.createInput();
     byte[] cached = cache.findValue(claims.shard(), claims.context(), key);
-    if (!input.isOnEventLoop() || cached == null) {
+    if (!input.isOnEventLoop() || cached == null || !CounterCodec.isCounter(cached, 0)) {
       return null;
     }
-    double value = CounterCodec.decode(cached);
-    long bound = Math.abs(value - min) < Math.abs(max - value) ? min : max;
-    if (Math.abs(value - bound) > MAX_BOUND_DISTANCE
-        || bound == Long.MIN_VALUE
-        || bound == Long.MAX_VALUE) {
+    long value = CounterCodec.decode(cached);
+    long bound = Math.abs((double) value - min) < Math.abs((double) max - value) ? min : max;
+    long assumed = bound == max ? max + 1 : min - 1;
+    // Only a value outside the range of an int shows that the field is a long.
+    if (Math.abs((double) value - assumed) > MAX_BOUND_DISTANCE
+        || (value == (int) value && assumed != (int) assumed)) {
       return null;
     }
     PlanningView view = new PlanningView(events.nodeState, events.leader.getShard());
     view.missLargeValues();
     events.runCounter.increment();
-    // The cache holds only guesses, so a run on a worker may see this one too.
-    cache.putValue(
-        claims.shard(),
-        claims.context(),
-        key,
-        CounterCodec.encode(bound == max ? max + 1 : min - 1));
+    view.overrideUnit(claims.context(), new Unit(key, CounterCodec.encode(assumed)));
     RunResult result = planner.runEvent(input, view);
-    cache.putValue(claims.shard(), claims.context(), key, cached);
     return result instanceof RunResult.Planned run && !view.hasReadTime() && isPortable(run)
         ? run
         : null;

@@ -74,6 +74,7 @@ final class NearLimits {
       byte[] value = events.nodeState.getCache().findValue(claims.shard(), claims.context(), key);
       double bound = claim.getDelta() > 0 ? claim.getMax() : claim.getMin();
       if (value != null
+          && CounterCodec.isCounter(value, 0)
           && (bound - CounterCodec.decode(value)) / claim.getDelta() + 1 < NEAR_ADDITION_COUNT) {
         return key;
       }

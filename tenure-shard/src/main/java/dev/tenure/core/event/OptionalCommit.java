@@ -8,8 +8,6 @@ import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.refusal.Refusal;
-import dev.tenure.core.unit.ContextClaims;
-import java.util.List;
 
 /** Commits a change of {@link StandingAccess}, or does nothing if it is stale or has to wait. */
 final class OptionalCommit implements AttemptListener {
@@ -28,8 +26,8 @@ final class OptionalCommit implements AttemptListener {
     this.onEnd = onEnd;
   }
 
-  void preparePlan(List<ContextClaims> contexts) {
-    attempt.preparePlan(Plan.of(contexts));
+  void preparePlan(Plan plan) {
+    attempt.preparePlan(plan);
   }
 
   @Override

@@ -264,9 +264,12 @@ final class StandingAccess {
       ContextClaims remote =
           new ContextClaims(claims.shard(), claims.context(), claims.level(), homeClaims);
       copies.forEach(claim -> expiry.recordUse(claim.key()));
+      // The time has to follow the originals' write times, and becomes that of the copies.
       new OptionalCommit(leader, coordinator, "standing.grants", () -> {})
           .preparePlan(
-              new ArrayList<>(List.of(remote, createCopyClaims(leader.getShard(), copies))));
+              Plan.of(
+                  new ArrayList<>(List.of(remote, createCopyClaims(leader.getShard(), copies))),
+                  leader.getEnvironment().clock().takeEventTimeUs()));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Effect;
 import dev.tenure.core.unit.Guard;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
 import java.util.Random;
@@ -68,6 +69,14 @@ class WriteTimesTest implements Replica, ReplicatedStore.LeadershipListener {
     assertThat(isValid(7 + CONTEXT_COUNT, START_US - 1)).isTrue();
   }
 
+  @Test
+  void readerOfAStandingCopyFollowsItsCreation() {
+    times.recordWrites(createCopyDemand(1, new Effect.Put(new byte[1]), START_US));
+    assertThat(times.validateTime(createCopyDemand(1, Effect.NONE, START_US))).isNotNull();
+    assertThat(times.validateTime(createCopyDemand(1, Effect.NONE, START_US + 1))).isNull();
+    assertThat(times.validateTime(createCopyDemand(2, Effect.NONE, START_US))).isNull();
+  }
+
   @Override
   public void onLeadershipAcquired(ShardLog log, long term) {
     times = new WriteTimes(log);
@@ -99,5 +108,14 @@ class WriteTimesTest implements Replica, ReplicatedStore.LeadershipListener {
 
   private static ContextClaims createClaims(int unit, List<Claim> claims) {
     return new ContextClaims(0, new ContextKey(1000, "c" + unit % CONTEXT_COUNT), 0, claims);
+  }
+
+  private static Demand createCopyDemand(int unit, Effect effect, long timeUs) {
+    List<Claim> claims = List.of(new Claim(UnitKeys.createFieldKey(unit), Guard.ANY, effect));
+    return new Demand(
+        List.of(new ContextClaims(0, SystemContexts.STANDING_COPIES, 0, claims)),
+        Demand.SHARED_RANK,
+        true,
+        timeUs);
   }
 }

@@ -2,6 +2,7 @@ package dev.tenure.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.request.Reply;
@@ -9,9 +10,13 @@ import dev.tenure.core.shard.ScriptedCluster.Call;
 import dev.tenure.core.shard.ScriptedCluster.Gate;
 import dev.tenure.core.shard.ScriptedCluster.Script;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +101,35 @@ class HandedRunTest {
 
     long cachedCount = counts.getFirst();
     assertThat(counts).containsExactly(cachedCount, (long) LIMIT, cachedCount, (long) LIMIT);
+  }
+
+  @Test
+  void assumedValueOfTheCounterIsNeverInTheCache() {
+    Set<Long> cachedCounts = new HashSet<>();
+    submitEvent(
+            run -> {
+              byte[] key = UnitKeys.createFieldKey(0);
+              cachedCounts.add(CounterCodec.decode(getSenderCache().findValue(ANCHOR, hot, key)));
+              return enroll(run, student);
+            })
+        .awaitResult();
+    assertThat(cluster.getCount("event.reused_runs")).isPositive();
+    assertThat(cachedCounts).hasSize(1).doesNotContain((long) LIMIT);
+  }
+
+  @Test
+  void assumedValueOfTheCounterFitsAnIntIfTheCachedValueDoes() {
+    byte[] key = UnitKeys.createFieldKey(0);
+    getSenderCache().putValue(ANCHOR, hot, key, CounterCodec.encode(Integer.MAX_VALUE - 5));
+    List<Long> counts = new ArrayList<>();
+    submitEvent(
+            run -> {
+              counts.add(run.readField(hot, 0));
+              return run.incrementField(student, 0)
+                  + run.addBelowLimit(hot, 0, Integer.MAX_VALUE + 1L);
+            })
+        .awaitResult();
+    assertThat(counts).containsExactly(Integer.MAX_VALUE - 5L);
   }
 
   /** One run's decision may be cached and then lost, and a resend may commit the other. */
@@ -323,5 +357,9 @@ class HandedRunTest {
           anchorRunCount += run.getView().getCoordinatorShard() == ANCHOR ? 1 : 0;
           return script.apply(run);
         });
+  }
+
+  private UnitCache getSenderCache() {
+    return cluster.getLeaderNode(SENDER).host.nodeState.getCache();
   }
 }

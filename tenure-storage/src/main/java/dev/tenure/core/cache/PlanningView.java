@@ -15,6 +15,7 @@ import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,8 @@ public final class PlanningView implements StateView {
   private @Nullable Map<Integer, List<RangeRead>> missedReads;
   private @Nullable Set<ContextKey> refreshedContexts;
   private @Nullable Predicate<ContextKey> unguardedContexts;
+  private @Nullable ContextKey overriddenContext;
+  private @Nullable Unit overriddenUnit;
   private volatile boolean isAbandoned;
 
   public PlanningView(NodeState state, int coordinatorShard) {
@@ -144,6 +147,15 @@ public final class PlanningView implements StateView {
     refreshedContexts = contexts;
   }
 
+  /**
+   * Makes this view, and no other, have {@code unit} in place of the cached unit of {@code context}
+   * with its key.
+   */
+  public void overrideUnit(ContextKey context, Unit unit) {
+    overriddenContext = context;
+    overriddenUnit = unit;
+  }
+
   public boolean hasMissedLargeValue() {
     return hasMissedLargeValue;
   }
@@ -190,7 +202,9 @@ public final class PlanningView implements StateView {
 
   @Override
   public void openPage(int shard, ContextKey context, boolean isCopied, PageSink sink) {
-    findCursor(shard, context).openPage(isCopied, sink);
+    if (findOverride(context) == null) {
+      findCursor(shard, context).openPage(isCopied, sink);
+    }
   }
 
   @Override
@@ -219,7 +233,10 @@ public final class PlanningView implements StateView {
     if (store != null) {
       return findRow(store, context).getValue(key);
     }
-    return findCopy(shard, context).getValue(key, assumed);
+    Unit override = findOverride(context);
+    return override != null && Arrays.equals(override.key(), key)
+        ? override.value()
+        : findCopy(shard, context).getValue(key, assumed);
   }
 
   @Override
@@ -253,7 +270,12 @@ public final class PlanningView implements StateView {
     List<Unit> units = copy.scanKnownUnits(from, to, isDescending, limit, maxBytes);
     if (units != null) {
       scannedUnitCount += units.size();
-      return units;
+      Unit override = findOverride(context);
+      return override == null
+          ? units
+          : units.stream()
+              .map(unit -> Arrays.equals(unit.key(), override.key()) ? override : unit)
+              .toList();
     }
     RangeRead read =
         new RangeRead(context, from, to, isDescending, addReadAhead(limit, scannedUnitCount));
@@ -378,6 +400,10 @@ public final class PlanningView implements StateView {
       misses.add(new Miss(shard, createSummaryRead(context)));
     }
     return isMissing;
+  }
+
+  private @Nullable Unit findOverride(ContextKey context) {
+    return overriddenContext != null && overriddenContext.equals(context) ? overriddenUnit : null;
   }
 
   private RowCursor findRow(UnitStore store, ContextKey context) {

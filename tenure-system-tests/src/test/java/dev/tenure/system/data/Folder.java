@@ -73,6 +73,13 @@ public class Folder {
     Tenure.deleteContextRecursively(this);
   }
 
+  public void deleteChildWithoutShortcutsAndSelf(String childId) {
+    Folder child = children.get(childId);
+    child.shortcuts.folders.clear();
+    Tenure.deleteContext(child);
+    Tenure.deleteContextRecursively(this);
+  }
+
   @Internal
   public void countVisit() {
     visitCount++;

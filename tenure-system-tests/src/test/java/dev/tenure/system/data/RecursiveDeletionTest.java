@@ -57,6 +57,16 @@ class RecursiveDeletionTest {
   }
 
   @Test
+  void memberThatWasRemovedInPlaceFromADeletedContextIsKept() {
+    SimulatedCluster cluster = startCluster(1, PlacementPolicy.SCATTER, 1);
+    TenureClient client = cluster.getClient();
+    client.call(getRef("f0"), Folder::addShortcut, asContext(client.create(Folder::new, "kept")));
+    client.call(ROOT, Folder::deleteChildWithoutShortcutsAndSelf, "f0");
+    assertThat(listIds(cluster)).containsExactly("kept");
+    cluster.checkInvariants();
+  }
+
+  @Test
   void contextThatIsStillOwnedOrNotOwnedByTheTargetIsNotDeleted() {
     SimulatedCluster cluster = startCluster(1, PlacementPolicy.SCATTER, 2);
     TenureClient client = cluster.getClient();

@@ -267,4 +267,12 @@ final class SerialCluster implements Connection {
       fetchRanges(coordinator, shard, answer.remainingReads());
     }
   }
+
+  /** Makes the cache of {@code coordinator} have {@code value} in a field of {@code ref}. */
+  void cacheField(int coordinator, Ref<?> ref, byte[] unitKey, byte[] value) {
+    nodes
+        .get(coordinator)
+        .getCache()
+        .putValue(getHomeShard(ref), StoredNames.getContextKey(ref), unitKey, value);
+  }
 }

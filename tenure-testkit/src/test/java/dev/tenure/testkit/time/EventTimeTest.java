@@ -61,6 +61,19 @@ class EventTimeTest extends RecorderScenario {
     assertThat(cluster.getCounters().get("event.advanced_times")).isPositive();
   }
 
+  @Test
+  void standingCopyShowsNoLaterTime() {
+    cluster.awaitLeader(0).setClockSkew(Duration.ofMillis(900));
+    Recorder router = getRouter(findShardOnOtherNode(0));
+    client.call(target, Recorder::requireLaterTime, getRouter(0));
+    for (int round = 0; round < 30; round++) {
+      runConcurrently(50, _ -> client.submit(target, Recorder::getLastTime, router));
+      cluster.runFor(Duration.ofMillis(40));
+      assertThat(client.call(target, Recorder::isAfterLastTime, router)).isTrue();
+    }
+    assertThat(cluster.getCounters().get("standing.reads")).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void timeIncreasesAmongAssignmentsOfAnEqualValue(boolean isEntry) {

@@ -55,6 +55,16 @@ public class Recorder {
     lastTime = Tenure.getTime();
   }
 
+  /** Runs on the shard of {@code router}, and only reads. */
+  public boolean isAfterLastTime(Recorder router) {
+    return Tenure.getTime().isAfter(lastTime);
+  }
+
+  /** Runs on the shard of {@code router}, and does not read the time. */
+  public Instant getLastTime(Recorder router) {
+    return lastTime;
+  }
+
   /** Runs on the shard of {@code router}, and assigns the value that it has read. */
   public Instant renewLease(Recorder router, boolean isEntry) {
     if (isEntry) {

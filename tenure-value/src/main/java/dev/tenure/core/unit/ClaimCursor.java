@@ -262,8 +262,11 @@ public final class ClaimCursor {
     if (guardOrdinal == EXACT) {
       return valueData != null && isGuardEqualTo(valueData, offset, length);
     } else if (guardOrdinal == INTERVAL) {
+      if (!CounterCodec.isCounter(valueData, offset)) {
+        return false;
+      }
       long count = valueData == null ? 0 : CounterCodec.decode(valueData, offset);
-      return CounterCodec.isCounter(valueData, offset) && count >= getMin() && count <= getMax();
+      return count >= getMin() && count <= getMax();
     } else if (guardOrdinal == DIGEST) {
       byte[] digest = valueData == null ? null : Digests.digestValue(valueData, offset, length);
       return digest != null && isGuardEqualTo(digest, 0, digest.length);

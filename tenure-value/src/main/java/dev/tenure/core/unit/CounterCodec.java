@@ -36,8 +36,15 @@ public final class CounterCodec {
     return value == null ? 0 : decode(value, 0);
   }
 
-  /** Decodes the counter that starts at {@code offset}. */
+  /**
+   * Decodes the counter that starts at {@code offset}.
+   *
+   * @throws MalformedDataException if the value is truncated, or a {@link SplitCounter}'s marker
+   */
   public static long decode(byte[] data, int offset) {
+    if (SplitCounter.isMarker(data, offset, data.length - offset)) {
+      throw new MalformedDataException("expected a counter, but found the marker of a split one");
+    }
     long zigzag = 0;
     for (int index = offset + 1, shift = 0; index < data.length; index++, shift += 7) {
       zigzag |= (data[index] & 0x7FL) << shift;

@@ -83,8 +83,11 @@ public sealed interface Guard {
     } else if (guard instanceof Presence) {
       return guard == Presence.UNKNOWN || (guard == Presence.MISSING) == (value == null);
     } else if (guard instanceof Interval interval) {
+      if (!CounterCodec.isCounter(value, 0)) {
+        return false;
+      }
       long count = CounterCodec.decode(value);
-      return CounterCodec.isCounter(value, 0) && count >= interval.min() && count <= interval.max();
+      return count >= interval.min() && count <= interval.max();
     }
     return value != null && Arrays.equals(((Digest) guard).digest(), Digests.digestValue(value));
   }

@@ -19,22 +19,25 @@ public sealed interface Header {
    * @param level its position in the ownership order, at least 1
    * @param incarnation distinguishes it from a deleted context with the same key
    * @param layoutMask the bits of the collection fields that may have a layout unit
-   * @param hasCreationTime false if it was created in format 1, whose incarnations are random
+   * @param hasCreationTime false if it was created in format 1
    */
   record Resident(
       int classId, long level, long incarnation, int layoutMask, boolean hasCreationTime)
       implements Header {
-    private static final int RANDOM_BITS = 12;
 
     /** Creates the header of a context that was created in format 1. */
     public Resident(int classId, long level, long incarnation) {
       this(classId, level, incarnation, 0, false);
     }
 
-    /** Returns the header of a context that an event with the given inputs creates. */
+    /**
+     * Returns the header of a context that an event with the given inputs creates. All 64 bits of
+     * the incarnation are random, since successive events can have one time.
+     */
     public static Resident ofNewContext(int classId, long level, long timeUs, long randomSeed) {
-      long incarnation = timeUs << RANDOM_BITS | (randomSeed & ((1 << RANDOM_BITS) - 1));
-      return new Resident(classId, level, incarnation, 0, true);
+      // Rotation keeps a later time from cancelling an incremented seed.
+      return new Resident(
+          classId, level, randomSeed ^ Long.rotateLeft(timeUs, Integer.SIZE), 0, true);
     }
 
     public Resident withLevel(long newLevel) {
