@@ -67,7 +67,7 @@ class InPlaceReadTest {
             true,
             transaction ->
                 transaction
-                    .openAtOtherShard(transaction.openContext(CONTEXT), OTHER_SHARD)
+                    .openAtOtherShard(transaction.peekContext(CONTEXT), OTHER_SHARD)
                     .claimHeader());
 
     assertThat(claims.shard()).isEqualTo(OTHER_SHARD);

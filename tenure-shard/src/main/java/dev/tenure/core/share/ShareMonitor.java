@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Watches one shard's shares during one term. It balances a share with a random peer's whenever it
+ * Watches one shard's shares during one term. It balances a share with the next peer's whenever it
  * has used half of its room, and reports its use to the counter's {@link ShareSteward}. Event loop
  * only.
  */
@@ -38,6 +38,10 @@ public final class ShareMonitor {
     // The most room in each direction since the share was last balanced.
     long maxRoomAbove;
     long maxRoomBelow;
+
+    /** The distance to the shard of the last peer, or 0 before the first. */
+    int peerOffset;
+
     boolean isBalancing;
     boolean isReportedExhausted;
   }
@@ -115,8 +119,12 @@ public final class ShareMonitor {
 
   private void balanceShare(byte[] key, Usage usage) {
     int shardCount = leader.getLinks().getShardLayout().openShardCount();
-    int peerShard =
-        (leader.getShard() + leader.getEnvironment().random().nextInt(1, shardCount)) % shardCount;
+    // A peer that has just given room has little left, so the peers take turns.
+    usage.peerOffset =
+        usage.peerOffset == 0
+            ? leader.getEnvironment().random().nextInt(1, shardCount)
+            : usage.peerOffset % (shardCount - 1) + 1;
+    int peerShard = (leader.getShard() + usage.peerOffset) % shardCount;
     if (leader.getLinks().isSilent(peerShard)) {
       return;
     }

@@ -117,8 +117,7 @@ class StaleCacheTest {
       cluster.cacheOnlyHeader(shard, box);
       cluster.cacheField(shard, box, key, cachedValue);
     }
-    assertThat(callOnEveryShard(() -> client.call(box, Box::isCountBelow, 1)))
-        .containsOnly(false);
+    assertThat(callOnEveryShard(() -> client.call(box, Box::isCountBelow, 1))).containsOnly(false);
     assertThat(client.call(box, Box::incrementCount)).isEqualTo(SerialCluster.SHARD_COUNT + 1);
   }
 
