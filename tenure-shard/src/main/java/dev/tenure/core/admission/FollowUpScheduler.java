@@ -43,9 +43,16 @@ import org.jspecify.annotations.Nullable;
  * like an earlier one is <i>suspended</i>. One that overruns a small step budget waits for one of
  * the {@link LongRunSlots}, and becomes a dead letter if it overruns there too. Nor do the {@link
  * FollowUpHandDowns} count as running, and those beyond their limit are suspended.
+ *
+ * <p>A stream that finds the storage or a backlog full joins the {@link ParkedStreams}, and so does
+ * any that has to wait while many others do. So waiting work never hides later follow-ups.
  */
 public final class FollowUpScheduler {
   private static final int MAX_RUNNING_EVENTS = 256;
+
+  /** Beyond this many streams, those that have to wait are parked. */
+  private static final int MAX_TRACKED_STREAMS = 2_048;
+
   private static final long SHORT_RUN_STEPS = 1 << 20;
   private static final long RETRY_DELAY_NS = 1_000_000_000;
   private static final long STALL_CHECK_INTERVAL_NS = 50_000_000;
@@ -88,8 +95,16 @@ public final class FollowUpScheduler {
     /** Whether that refusal was for its size, so that it is not handed down again. */
     boolean isTooLargeToHandDown;
 
+    /** The sweep that has resumed it, if it was parked. */
+    ParkedStreams.@Nullable Sweep sweep;
+
     Stream(StreamId id) {
       this.id = id;
+    }
+
+    /** Returns whether earlier tries of the follow-up {@code key} decide how it runs next. */
+    boolean hasHistory(byte[] key) {
+      return Arrays.equals(key, longRunKey) || (isTooLargeToHandDown && Arrays.equals(key, localKey));
     }
   }
 
@@ -120,6 +135,7 @@ public final class FollowUpScheduler {
   private final Map<StreamId, Stream> streams = new HashMap<>();
   private final ArrayDeque<Stream> readyStreams = new ArrayDeque<>();
   private final SuspensionQueues<Stream> suspendedStreams;
+  private final ParkedStreams parkedStreams;
 
   /** In order of starting. */
   private final Set<Run> runs = new LinkedHashSet<>();
@@ -137,6 +153,7 @@ public final class FollowUpScheduler {
     this.cursor = new OutboxCursor(leader.getStore());
     this.handDowns = new FollowUpHandDowns(leader, events);
     this.suspendedStreams = new SuspensionQueues<>(leader, this::addReadyStream);
+    this.parkedStreams = new ParkedStreams(leader, cursor, this::scheduleScan);
     scheduleScan();
   }
 
@@ -191,6 +208,9 @@ public final class FollowUpScheduler {
       return; // A stream may lack its first follow-up. onOutboxChanged schedules the next scan.
     }
     long nowMs = leader.getEnvironment().clock().getTimeUs() / 1_000;
+    if (readyStreams.size() < 2 * MAX_RUNNING_EVENTS) {
+      parkedStreams.resumeBatches(nowMs, this::enqueueBatch);
+    }
     enqueueDueBatches(nowMs);
     if (runs.size() >= MAX_RUNNING_EVENTS) {
       suspendStalledRuns();
@@ -216,21 +236,31 @@ public final class FollowUpScheduler {
   }
 
   private void enqueueDueBatches(long nowMs) {
-    while (readyStreams.size() < MAX_RUNNING_EVENTS) {
+    for (int count = 0; readyStreams.size() < MAX_RUNNING_EVENTS; count++) {
+      if (count == ParkedStreams.MAX_BATCHES_PER_TASK) {
+        scheduleScan();
+        return;
+      }
       byte[] prefix = cursor.pollDueBatch(nowMs);
       if (prefix == null) {
         return;
+      } else if (!parkedStreams.contains(OutboxKeys.getStreamId(prefix))) {
+        enqueueBatch(prefix, /* sweep= */ null);
       }
-      StreamId id = OutboxKeys.getStreamId(prefix);
-      Stream stream = streams.get(id);
-      if (stream == null) {
-        stream = new Stream(id);
-        streams.put(id, stream);
-        Scheduler scheduler = leader.getEnvironment().scheduler();
-        enqueueStream(stream, OutboxKeys.isTimer(prefix) ? 0 : scheduler.drawReorderingDelayNs());
-      }
-      stream.batchPrefixes.add(prefix);
     }
+  }
+
+  private void enqueueBatch(byte[] prefix, ParkedStreams.@Nullable Sweep sweep) {
+    StreamId id = OutboxKeys.getStreamId(prefix);
+    Stream stream = streams.get(id);
+    if (stream == null) {
+      stream = new Stream(id);
+      stream.sweep = sweep;
+      streams.put(id, stream);
+      Scheduler scheduler = leader.getEnvironment().scheduler();
+      enqueueStream(stream, OutboxKeys.isTimer(prefix) ? 0 : scheduler.drawReorderingDelayNs());
+    }
+    stream.batchPrefixes.add(prefix);
   }
 
   private void enqueueStream(Stream stream, long delayNs) {
@@ -335,6 +365,9 @@ public final class FollowUpScheduler {
   private void advanceStream(Stream stream) {
     stream.run = null;
     readyStreams.add(stream);
+    if (stream.sweep != null) {
+      stream.sweep.recordSuccess();
+    }
     if (stream.stall != null) {
       // Each success resumes two, so the suspended streams drain at a growing rate.
       suspendedStreams.resumeFirst(stream.stall);
@@ -368,7 +401,11 @@ public final class FollowUpScheduler {
     stream.run = null;
 
     if (run.suspension != null) {
-      suspendedStreams.addLast(run.suspension, stream);
+      Stall stall = run.suspension;
+      if (streams.size() <= MAX_TRACKED_STREAMS
+          || !tryParkStream(run, List.of(stall.shard(), stall.isShardSilent()))) {
+        suspendedStreams.addLast(stall, stream);
+      }
       return;
     }
     replaceStall(stream, null);
@@ -385,16 +422,35 @@ public final class FollowUpScheduler {
       stream.starvedTryCount = 0;
       readyStreams.add(stream);
     } else if (refusal != null && switchShard(run, refusal)) {
-      refusals.reportRefusal(run.key, refusal);
-      enqueueStream(stream, RETRY_DELAY_NS);
+      retryLater(run, refusal);
     } else if (refusal != null && isPermanent(refusal) && !run.isStoringDeadLetter) {
       storeDeadLetter(run, refusal.reason());
+    } else if (refusal != null) {
+      retryLater(run, refusal);
     } else {
-      if (refusal != null) {
-        refusals.reportRefusal(run.key, refusal);
-      }
       enqueueStream(stream, RETRY_DELAY_NS);
     }
+  }
+
+  private void retryLater(Run run, Refusal refusal) {
+    refusals.reportRefusal(run.key, refusal);
+    boolean shouldPark =
+        refusal.getCode() == RefusalCode.STORAGE_FULL || streams.size() > MAX_TRACKED_STREAMS;
+    // The reason names the subscription, and each backlog drains by itself.
+    Object resource =
+        refusal.cause() == RefusalCause.BACKLOG_FULL ? refusal.reason() : refusal.cause();
+    if (!shouldPark || !tryParkStream(run, resource)) {
+      enqueueStream(run.stream, RETRY_DELAY_NS);
+    }
+  }
+
+  private boolean tryParkStream(Run run, Object resource) {
+    if (run.stream.hasHistory(run.key)) {
+      return false;
+    }
+    streams.remove(run.stream.id);
+    parkedStreams.parkStream(run.stream.id, resource);
+    return true;
   }
 
   /** Returns whether {@code refusal} is for the size of the plan, or a defect of the runtime. */
