@@ -104,7 +104,8 @@ public final class FollowUpScheduler {
 
     /** Returns whether earlier tries of the follow-up {@code key} decide how it runs next. */
     boolean hasHistory(byte[] key) {
-      return Arrays.equals(key, longRunKey) || (isTooLargeToHandDown && Arrays.equals(key, localKey));
+      return Arrays.equals(key, longRunKey)
+          || (isTooLargeToHandDown && Arrays.equals(key, localKey));
     }
   }
 

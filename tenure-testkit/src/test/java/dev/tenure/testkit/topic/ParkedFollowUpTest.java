@@ -73,7 +73,11 @@ class ParkedFollowUpTest {
     cluster.runUntilSettled();
     for (int round = 0; round < ROUND_COUNT; round++) {
       client.call(
-          mailers.getFirst(), Mailer::sendRound, mailers, round, Duration.ofMillis(2 + 400 * round));
+          mailers.getFirst(),
+          Mailer::sendRound,
+          mailers,
+          round,
+          Duration.ofMillis(2 + 400 * round));
     }
     cluster.runFor(Duration.ofSeconds(5));
 
