@@ -1,5 +1,6 @@
 package dev.tenure.core.value;
 
+import java.nio.ByteBuffer;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.ArrayList;
@@ -120,6 +121,21 @@ public final class StackTraces {
       effect = cause;
     }
     return exception;
+  }
+
+  /** Returns whether two results of {@link #encodeChain} differ at most in their frames. */
+  public static boolean isSameChain(byte[] first, byte[] second) {
+    return listExceptions(first).equals(listExceptions(second));
+  }
+
+  private static List<ByteBuffer> listExceptions(byte[] encoded) {
+    return readLinks(encoded).stream()
+        .map(link -> {
+          ByteReader reader = new ByteReader(link.exception);
+          skipChain(reader);
+          return ByteBuffer.wrap(link.exception, reader.getPosition(), reader.getRemaining());
+        })
+        .toList();
   }
 
   /** Returns the text of a stack trace for the result of {@link #encodeChain}. */

@@ -2,6 +2,7 @@ package dev.tenure.core.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tenure.core.value.StackTraces;
 import dev.tenure.core.client.Completion.Status;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.value.ExceptionCodec;
@@ -119,9 +120,7 @@ public final class WatchClient {
     return first.status() == second.status()
         && switch (first.status()) {
           case COMMITTED -> Arrays.equals(first.body(), second.body());
-          case REJECTED ->
-              ExceptionCodec.readSummary(first.body())
-                  .equals(ExceptionCodec.readSummary(second.body()));
+          case REJECTED -> StackTraces.isSameChain(first.body(), second.body());
           default -> true;
         };
   }
