@@ -1,5 +1,11 @@
 package dev.tenure.server.http;
 
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
+import java.util.HashSet;
 import java.lang.classfile.Annotation;
 import java.lang.classfile.AnnotationElement;
 import java.lang.classfile.AnnotationValue;
@@ -77,12 +83,17 @@ final class AnnotatedClass {
   private final Function<String, byte @Nullable []> classFileFinder;
   private final Set<String> fieldNames = new LinkedHashSet<>();
   private final List<Use> uses = new ArrayList<>();
+  private final Set<String> publicFieldNames = new HashSet<>();
+  private final List<MethodModel> instanceMethods = new ArrayList<>();
+  private final Set<String> internalClassNames = new HashSet<>();
   private final boolean isAbstract;
+  private final boolean isRecord;
 
   /** {@code classFileFinder} takes a binary name, and returns null outside the application. */
   AnnotatedClass(String className, Function<String, byte @Nullable []> classFileFinder) {
     this.classFileFinder = classFileFinder;
     ClassModel model = addClass(className);
+    isRecord = model != null && model.findAttribute(Attributes.record()).isPresent();
     isAbstract = model == null || model.flags().has(AccessFlag.ABSTRACT);
   }
 
@@ -99,6 +110,45 @@ final class AnnotatedClass {
     return isAbstract;
   }
 
+  boolean isPublicField(String name) {
+    return publicFieldNames.contains(name);
+  }
+
+  /** Returns the instance methods, without the constructors. */
+  List<MethodModel> getInstanceMethods() {
+    return instanceMethods;
+  }
+
+  /**
+   * Returns the fields that {@code methods} access with {@code opcode}, also through the other
+   * instance methods that they call.
+   */
+  Set<String> listAccessedFields(List<MethodModel> methods, Opcode opcode) {
+    Set<String> fields = new HashSet<>();
+    List<MethodModel> reached = new ArrayList<>(methods);
+    for (int index = 0; index < reached.size(); index++) {
+      for (CodeElement element :
+          reached.get(index).code().map(CodeModel::elementList).orElse(List.of())) {
+        if (element instanceof FieldInstruction access
+            && access.opcode() == opcode
+            && internalClassNames.contains(access.owner().asInternalName())) {
+          fields.add(access.name().stringValue());
+        } else if (element instanceof InvokeInstruction call
+            && internalClassNames.contains(call.owner().asInternalName())) {
+          instanceMethods.stream()
+              .filter(method -> method.methodName().equalsString(call.name().stringValue()))
+              .filter(method -> !reached.contains(method))
+              .forEach(reached::add);
+        }
+      }
+    }
+    return fields;
+  }
+
+  boolean isRecord() {
+    return isRecord;
+  }
+
   private @Nullable ClassModel addClass(String className) {
     byte[] classFile = classFileFinder.apply(className);
     if (classFile == null) {
@@ -107,17 +157,23 @@ final class AnnotatedClass {
     ClassModel model = ClassFile.of().parse(classFile);
     Stream.concat(model.superclass().stream(), model.interfaces().stream())
         .forEach(supertype -> addClass(supertype.asInternalName().replace('/', '.')));
+    internalClassNames.add(model.thisClass().asInternalName());
     addUses(model, Target.CLASS, className);
     for (FieldModel field : model.fields()) {
       addUses(field, Target.FIELD, field.fieldName().stringValue());
       if (!field.flags().has(AccessFlag.STATIC) && !field.flags().has(AccessFlag.SYNTHETIC)) {
         fieldNames.add(field.fieldName().stringValue());
+        if (field.flags().has(AccessFlag.PUBLIC)) {
+          publicFieldNames.add(field.fieldName().stringValue());
+        }
       }
     }
     for (MethodModel method : model.methods()) {
       addUses(method, Target.METHOD, method.methodName().stringValue());
       if (method.flags().has(AccessFlag.STATIC) || method.methodName().equalsString("<init>")) {
         addParameterUses(method);
+      } else {
+        instanceMethods.add(method);
       }
     }
     return model;

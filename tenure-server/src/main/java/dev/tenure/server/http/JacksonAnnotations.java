@@ -1,5 +1,6 @@
 package dev.tenure.server.http;
 
+import dev.tenure.server.http.IgnoredFields.Direction;
 import dev.tenure.Context;
 import dev.tenure.core.value.TreeMembers;
 import dev.tenure.server.http.AnnotatedClass.Target;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * JsonProperty} renames it, and has {@code required} and {@code access}; it is refused on an enum
  * constant or a computed property. {@code JsonIgnoreProperties} hides the named fields, and its
  * {@code ignoreUnknown} lets an argument have unknown members. Descriptions have no effect, and the
- * annotations of a context class are not checked.
+ * annotations of a context class are not checked. {@link IgnoredFields} has the further rules.
  */
 public final class JacksonAnnotations {
   /** Matches a class name or a descriptor. */
@@ -62,9 +63,7 @@ public final class JacksonAnnotations {
   private final Map<String, String> newNamesByField = new HashMap<>();
   private final Set<String> requiredFields = new HashSet<>();
 
-  // Each of these has names of fields or of members.
-  private final Set<String> hiddenFromInput = new HashSet<>();
-  private final Set<String> hiddenFromOutput = new HashSet<>();
+  private final IgnoredFields ignoredFields;
 
   /** The uses of {@code JsonProperty} that belong to no field by their target's name. */
   private final List<Use> unmatchedProperties = new ArrayList<>();
@@ -74,6 +73,7 @@ public final class JacksonAnnotations {
   private JacksonAnnotations(String className, AnnotatedClass annotated) {
     this.className = className;
     this.annotated = annotated;
+    this.ignoredFields = new IgnoredFields(annotated);
   }
 
   /**
@@ -114,8 +114,8 @@ public final class JacksonAnnotations {
     Set<String> names = new HashSet<>();
     for (String field : annotated.getFieldNames()) {
       String name = newNamesByField.getOrDefault(field, field);
-      boolean isInput = !hiddenFromInput.contains(field) && !hiddenFromInput.contains(name);
-      boolean isOutput = !hiddenFromOutput.contains(field) && !hiddenFromOutput.contains(name);
+      boolean isInput = !ignoredFields.isHidden(field, name, Direction.INPUT);
+      boolean isOutput = !ignoredFields.isHidden(field, name, Direction.OUTPUT);
       if ((isInput || isOutput) && !names.add(name)) {
         throw new IllegalArgumentException(
             className + " has two fields with the JSON name '" + name + "'; rename one");
@@ -144,10 +144,8 @@ public final class JacksonAnnotations {
     String field = findField(use);
     switch (use.getSimpleName()) {
       case "JsonIgnore" -> {
-        // The result of any other method is not converted anyway.
-        if (field != null && !use.hasValue("value", "false")) {
-          hiddenFromInput.add(field);
-          hiddenFromOutput.add(field);
+        if (!use.hasValue("value", "false")) {
+          ignoredFields.addIgnore(use, field);
         }
       }
       case "JsonProperty" -> {
@@ -172,11 +170,7 @@ public final class JacksonAnnotations {
         throw createException(use, "a second name for the field " + field);
       }
     }
-    if (use.hasValue("access", "READ_ONLY")) {
-      hiddenFromInput.add(field);
-    } else if (use.hasValue("access", "WRITE_ONLY")) {
-      hiddenFromOutput.add(field);
-    }
+    ignoredFields.addProperty(use, field);
     if (use.hasValue("required", "true") || use.hasValue("isRequired", "TRUE")) {
       requiredFields.add(field);
     }
@@ -187,12 +181,7 @@ public final class JacksonAnnotations {
       throw createException(use, "it except on a class");
     }
     ignoresUnknownMembers |= use.hasValue("ignoreUnknown", "true");
-    if (!use.hasValue("allowSetters", "true")) {
-      hiddenFromInput.addAll(use.listValues("value"));
-    }
-    if (!use.hasValue("allowGetters", "true")) {
-      hiddenFromOutput.addAll(use.listValues("value"));
-    }
+    ignoredFields.addIgnoredNames(use);
   }
 
   /** Returns the field that is the target of {@code use}, or whose accessor or parameter is. */
@@ -204,8 +193,7 @@ public final class JacksonAnnotations {
       return null;
     }
     return annotated.getFieldNames().stream()
-        .filter(field ->
-            Stream.of("get", "is", "set").anyMatch(prefix -> name.equalsIgnoreCase(prefix + field)))
+        .filter(field -> IgnoredFields.isAccessorName(name, field))
         .findFirst()
         .orElse(null);
   }

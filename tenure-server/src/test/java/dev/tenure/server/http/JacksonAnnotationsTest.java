@@ -59,6 +59,69 @@ class JacksonAnnotationsTest {
     }
   }
 
+  static final class Customer {
+    @JsonIgnore long id;
+
+    @JsonProperty("id")
+    String publicId;
+  }
+
+  @JsonIgnoreProperties("pin")
+  static final class Login {
+    private String name;
+    public String city;
+    private String passwordHash;
+    private String salt;
+    private String encodedPin;
+
+    public String getName() {
+      return name;
+    }
+
+    @JsonIgnore
+    public String getPassword() {
+      return name + city + passwordHash + readSalt();
+    }
+
+    public void setPassword(String password) {
+      passwordHash = password;
+    }
+
+    public String getPin() {
+      return encodedPin;
+    }
+
+    private String readSalt() {
+      return salt;
+    }
+  }
+
+  static final class Secrets {
+    private String password;
+    @JsonIgnore private long serial;
+    @JsonIgnore private String card;
+
+    @JsonIgnore
+    public String getPassword() {
+      return password;
+    }
+
+    @JsonProperty
+    public void setPassword(String password) {
+      this.password = password;
+    }
+
+    @JsonProperty
+    public long getSerial() {
+      return serial;
+    }
+
+    @JsonProperty
+    public String getCard() {
+      return card.substring(12);
+    }
+  }
+
   @Context
   static class Account {
     @JsonView(Object.class)
@@ -96,6 +159,31 @@ class JacksonAnnotationsTest {
     assertThat(members.inputNames().values()).containsExactly("version", "full_name");
     assertThat(members.outputNames().values())
         .containsExactlyInAnyOrder("created", "version", "full_name");
+  }
+
+  @Test
+  void ignoredFieldLeavesItsNameToARenamedOne() {
+    TreeMembers members = JacksonAnnotations.getMembers(Customer.class);
+
+    assertThat(members.inputNames()).isEqualTo(Map.of("publicId", "id"));
+    assertThat(members.outputNames()).isEqualTo(Map.of("publicId", "id"));
+  }
+
+  @Test
+  void ignoredAccessorHidesTheFieldsThatOnlyItExposes() {
+    TreeMembers members = JacksonAnnotations.getMembers(Login.class);
+
+    assertThat(members.outputNames().values()).containsExactlyInAnyOrder("name", "city");
+    assertThat(members.inputNames().values())
+        .containsExactlyInAnyOrder("name", "city", "salt", "encodedPin");
+  }
+
+  @Test
+  void propertyOnOneAccessorOverridesTheIgnoredOther() {
+    TreeMembers members = JacksonAnnotations.getMembers(Secrets.class);
+
+    assertThat(members.inputNames().values()).containsExactly("password");
+    assertThat(members.outputNames().values()).containsExactly("serial");
   }
 
   @Test
