@@ -15,6 +15,9 @@ import java.util.concurrent.TimeUnit;
 final class HttpCapacity {
   static final int MAX_CONNECTIONS = ConnectionLimit.computeLimit();
 
+  /** Connections without a token displace the others only until there are this many. */
+  private static final int RESERVED_CONNECTIONS = Math.max(1, MAX_CONNECTIONS / 16);
+
   /** Below the connection limit, so that a health check always finds a connection to replace. */
   static final int MAX_RUNNING_REQUESTS = MAX_CONNECTIONS - MAX_CONNECTIONS / 16;
 
@@ -48,19 +51,31 @@ final class HttpCapacity {
   /** The connections without a running request, the least recently active first. */
   private final SequencedSet<Channel> replaceableChannels = new LinkedHashSet<>();
 
+  /** Those of {@link #replaceableChannels} that have not sent a valid token, in the same order. */
+  private final SequencedSet<Channel> anonymousChannels = new LinkedHashSet<>();
+
   private int channelCount;
   private volatile boolean isStopping;
   private volatile boolean isDraining;
 
   void addChannel(Channel channel) {
     if (++channelCount > MAX_CONNECTIONS && !replaceableChannels.isEmpty()) {
-      var _ = replaceableChannels.removeFirst().close();
+      Channel replaced =
+          (anonymousChannels.size() >= RESERVED_CONNECTIONS
+                  ? anonymousChannels
+                  : replaceableChannels)
+              .getFirst();
+      replaceableChannels.remove(replaced);
+      anonymousChannels.remove(replaced);
+      var _ = replaced.close();
     }
     replaceableChannels.add(channel);
+    anonymousChannels.add(channel);
   }
 
   void removeChannel(Channel channel) {
     channelCount--;
+    anonymousChannels.remove(channel);
     replaceableChannels.remove(channel);
   }
 
@@ -68,7 +83,15 @@ final class HttpCapacity {
   void markReplaceable(Channel channel) {
     if (channel.isActive()) {
       replaceableChannels.addLast(channel);
+      if (anonymousChannels.contains(channel)) {
+        anonymousChannels.addLast(channel);
+      }
     }
+  }
+
+  /** Records that {@code channel} has sent a valid token. */
+  void markAuthenticated(Channel channel) {
+    anonymousChannels.remove(channel);
   }
 
   /** Counts a request on {@code channel} until {@link #endRequest}, or throws if it cannot run. */

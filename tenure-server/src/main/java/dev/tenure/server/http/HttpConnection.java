@@ -148,6 +148,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         routes.selectRoute(
             head.method().name(), target.segments(), head.headers().get("Authorization"));
     Route route = selection.route();
+    if (route instanceof HandlerRoute) {
+      capacity.markAuthenticated(channel);
+    }
     long length = HttpUtil.getContentLength(head, 0L);
     RouteRequest.checkBodyLength(length);
     if (route instanceof PublicRoute && (length > 0 || !codings.isEmpty())) {

@@ -1,5 +1,6 @@
 package dev.tenure.server.monitor;
 
+import dev.tenure.core.environment.EventLog;
 import dev.tenure.core.environment.LogLine;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,10 +15,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the lines about events to the node's log from its own thread, so that a slow log cannot
- * block a loop. Lines that exceed its queue are dropped and counted. Thread-safe.
+ * block a loop. Lines that exceed its queue are dropped and counted. The audit log has its own
+ * bound, and records how many of its lines are missing. Thread-safe.
  */
 public final class LogWriter implements Consumer<LogLine> {
   private static final int MAX_QUEUED_CHARACTERS = 4 << 20;
+
+  private static final int MAX_QUEUED_AUDIT_CHARACTERS = 16 << 20;
 
   /** What a queued line costs besides its text. */
   private static final int LINE_OVERHEAD_CHARACTERS = 128;
@@ -27,6 +31,8 @@ public final class LogWriter implements Consumer<LogLine> {
 
   private final Executor executor;
   private final AtomicLong queuedCharacters = new AtomicLong();
+  private final AtomicLong queuedAuditCharacters = new AtomicLong();
+  private final AtomicLong unreportedAuditLineCount = new AtomicLong();
   private final AtomicLong droppedLineCount = new AtomicLong();
 
   /** Creates a writer whose thread exists only while it has lines. */
@@ -59,13 +65,21 @@ public final class LogWriter implements Consumer<LogLine> {
       return;
     }
     int size = line.event().length() + line.message().length() + LINE_OVERHEAD_CHARACTERS;
-    if (queuedCharacters.addAndGet(size) > MAX_QUEUED_CHARACTERS) {
-      queuedCharacters.addAndGet(-size);
+    boolean isAudit = line.loggerName().equals(EventLog.AUDIT_LOGGER_NAME);
+    AtomicLong queued = isAudit ? queuedAuditCharacters : queuedCharacters;
+    if (queued.addAndGet(size) > (isAudit ? MAX_QUEUED_AUDIT_CHARACTERS : MAX_QUEUED_CHARACTERS)) {
+      queued.addAndGet(-size);
       droppedLineCount.incrementAndGet();
+      if (isAudit && unreportedAuditLineCount.getAndIncrement() == 0) {
+        executor.execute(() ->
+            logger.error(
+                "{} audit lines were dropped, because the log is too slow",
+                unreportedAuditLineCount.getAndSet(0)));
+      }
       return;
     }
     executor.execute(() -> {
-      queuedCharacters.addAndGet(-size);
+      queued.addAndGet(-size);
       logger.atLevel(line.level()).log(line.formatText());
     });
   }

@@ -2,6 +2,7 @@ package dev.tenure.server.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.environment.EventLog;
 import dev.tenure.core.environment.LogLine;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,30 @@ class LogWriterTest {
     writer.accept(line);
 
     assertThat(pendingWrites).hasSize(queuedCount + 1);
+  }
+
+  @Test
+  void floodOfOtherLinesDropsNoAuditLine() {
+    LogLine line = new LogLine(Level.INFO, "app", "event", "message");
+    while (writer.getDroppedLineCount() == 0) {
+      writer.accept(line);
+    }
+    pendingWrites.clear();
+
+    writer.accept(new LogLine(Level.INFO, EventLog.AUDIT_LOGGER_NAME, "event", "message"));
+
+    assertThat(pendingWrites).hasSize(1);
+  }
+
+  @Test
+  void droppedAuditLinesQueueOneReport() {
+    LogLine line = new LogLine(Level.INFO, EventLog.AUDIT_LOGGER_NAME, "event", "x".repeat(10_000));
+    int lineCount = 0;
+    for (; writer.getDroppedLineCount() < 100; lineCount++) {
+      writer.accept(line);
+    }
+
+    assertThat(pendingWrites).hasSize(lineCount - 100 + 1);
   }
 
   @Test

@@ -34,7 +34,6 @@ import org.slf4j.event.Level;
 public final class EventDiagnostics {
   private static final String EXCEPTION_LOGGER_NAME = "dev.tenure.UndeclaredException";
   private static final String SLOW_EVENT_LOGGER_NAME = "dev.tenure.SlowEvent";
-  private static final String AUDIT_LOGGER_NAME = "dev.tenure.Audit";
   private static final int MAX_TARGET_LENGTH = 200;
 
   private final LeaderTerm leader;
@@ -71,7 +70,7 @@ public final class EventDiagnostics {
     if (refusal != null && refusal.getCode() == RefusalCode.FORBIDDEN) {
       log.writeLimitedLine(
           Caller.ofPayload(request.payload()).getTokenName(),
-          AUDIT_LOGGER_NAME,
+          EventLog.AUDIT_LOGGER_NAME,
           leader.getNowNs(),
           () -> createAuditLine(Level.WARN, request, refusal.reason()));
     } else if (CallerStamp.isStamped(request.payload())) {
@@ -88,7 +87,7 @@ public final class EventDiagnostics {
 
   private LogLine createAuditLine(Level level, Request request, String message) {
     String event = describeInvocation(request.payload(), "request " + request.id().formatPrefix());
-    return new LogLine(level, AUDIT_LOGGER_NAME, event, message);
+    return new LogLine(level, EventLog.AUDIT_LOGGER_NAME, event, message);
   }
 
   /**

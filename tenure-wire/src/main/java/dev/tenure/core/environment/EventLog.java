@@ -14,6 +14,8 @@ import java.util.function.Supplier;
 public final class EventLog {
   public static final Duration DEFAULT_SLOW_EVENT_THRESHOLD = Duration.ofMillis(500);
 
+  public static final String AUDIT_LOGGER_NAME = "dev.tenure.Audit";
+
   private static final int BURST_LINE_COUNT = 5;
   private static final long LINE_INTERVAL_NS = 10_000_000_000L;
 
