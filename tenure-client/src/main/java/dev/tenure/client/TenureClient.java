@@ -344,7 +344,9 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
     MethodModel model = MethodReferences.resolve(method);
     Placeholders.requireGuardedResult(model);
     return submitInvocation(
-        Invocation.ofCall(target, model, arguments, Placeholders.RESOLVER), model);
+        Invocation.ofCall(target, model, arguments, Placeholders.RESOLVER)
+            .withTargetClass(target.getType(), model),
+        model);
   }
 
   @Override
@@ -365,7 +367,9 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
       Ref<?> target, MethodReference method, Object[] arguments, WatchListener<R> receiver) {
     MethodModel model = MethodReferences.resolve(method);
     Placeholders.requireGuardedResult(model);
-    Invocation call = Invocation.ofCall(target, model, arguments, Placeholders.RESOLVER);
+    Invocation call =
+        Invocation.ofCall(target, model, arguments, Placeholders.RESOLVER)
+            .withTargetClass(target.getType(), model);
     return Watch.start(
         connection,
         new Submission(call.findRoutingContext(), call.encodeWatched(), false, null),

@@ -22,6 +22,7 @@ import dev.tenure.core.run.StateView;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
+import dev.tenure.core.schema.TargetClassMark;
 import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.Footprint;
@@ -234,6 +235,10 @@ final class EventRun implements RunHandler {
       table.getInstance(event.findRoutingContext()).getUnits();
       table.enterTarget(event.target());
       target = table.resolveContext(event.target(), method.getDeclaringClass());
+      if (event.targetClassId() != TargetClassMark.NO_CLASS) {
+        table.resolveContext(
+            event.target(), catalog.getContextClass(event.targetClassId()).model.getType());
+      }
     }
     if (table.isClientInput()) {
       ClassModel targetClass =

@@ -5,6 +5,7 @@ import dev.tenure.transport.Credentials;
 import dev.tenure.transport.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public enum Access {
   /** The admin token. */
   ADMIN;
 
+  /** The holder of the metrics token, whom no shard knows. */
+  private static final Caller SCRAPER = new Caller("metrics", "0", List.of(), true);
+
   /**
    * Returns the caller of the Authorization {@code header}, or throws {@link HttpException} unless
    * that has this access.
@@ -27,7 +31,7 @@ public enum Access {
     boolean allowsBasic = method.equals("GET") && this != CLIENT;
     String token = header == null ? "" : parseToken(header, allowsBasic);
     if (this == METRICS && credentials.isValidMetricsToken(token)) {
-      return Caller.SHARED;
+      return SCRAPER;
     }
     Caller caller = credentials.authenticateToken(token);
     if (caller == null) {

@@ -1,10 +1,10 @@
 package dev.tenure.server.http;
 
-import dev.tenure.server.http.IgnoredFields.Direction;
 import dev.tenure.Context;
 import dev.tenure.core.value.TreeMembers;
 import dev.tenure.server.http.AnnotatedClass.Target;
 import dev.tenure.server.http.AnnotatedClass.Use;
+import dev.tenure.server.http.IgnoredFields.Direction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

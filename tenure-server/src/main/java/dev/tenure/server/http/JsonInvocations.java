@@ -4,6 +4,7 @@ import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
+import dev.tenure.core.schema.TargetClassMark;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.TreeEncoder;
 import dev.tenure.core.value.ValueType;
@@ -54,9 +55,11 @@ public final class JsonInvocations {
     }
     try {
       return JsonArguments.convertBody(
-          argumentsJson.getBytes(StandardCharsets.UTF_8),
-          arguments ->
-              new JsonInvocations(schema).createCall(names[0], names[1], methodName, arguments));
+              argumentsJson.getBytes(StandardCharsets.UTF_8),
+              arguments ->
+                  new JsonInvocations(schema).createCall(names[0], names[1], methodName, arguments))
+          // An admin command may reach a node that cannot read the mark.
+          .withTargetClassId(TargetClassMark.NO_CLASS);
     } catch (HttpException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -75,6 +78,7 @@ public final class JsonInvocations {
     EncodedCall call = selectOverload(model, overloads, arguments);
     ContextKey target = new ContextKey(model.getRootId(), id);
     return Invocation.ofCall(target, call.method(), call.arguments())
+        .withTargetClass(model.getType(), call.method())
         .withTypesHash(call.method().hashParameterTypes(call.types()))
         .withResultTypeHash(call.method());
   }

@@ -86,7 +86,7 @@ public final class RouteRequest {
     return headers.get(name);
   }
 
-  Caller getCaller() {
+  public Caller getCaller() {
     return caller;
   }
 

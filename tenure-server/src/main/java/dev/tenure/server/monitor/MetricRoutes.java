@@ -1,8 +1,11 @@
 package dev.tenure.server.monitor;
 
+import dev.tenure.core.admission.TokenCheck;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.MethodMetrics;
 import dev.tenure.core.node.NodeStatus;
+import dev.tenure.core.request.Caller;
+import dev.tenure.core.shard.ShardHost;
 import dev.tenure.server.http.Access;
 import dev.tenure.server.http.HttpEndpoint;
 import dev.tenure.server.http.HttpStatus;
@@ -26,10 +29,17 @@ import java.util.function.BooleanSupplier;
 public final class MetricRoutes {
   private static final long LOOP_TIMEOUT_SECONDS = 5;
 
-  private record LoopMetrics(NodeStatus status, Map<String, MethodMetrics.Snapshot> methods) {
+  private record LoopMetrics(
+      NodeStatus status,
+      Map<String, MethodMetrics.Snapshot> methods,
+      boolean isSharedTokenRevoked) {
     static LoopMetrics readFrom(NodeLoop loop) {
+      ShardHost shards = loop.node().getShardHost();
       return new LoopMetrics(
-          loop.node().getStatus(), loop.node().getMethodMetrics().takeSnapshots());
+          loop.node().getStatus(),
+          loop.node().getMethodMetrics().takeSnapshots(),
+          shards != null
+              && shards.getStores().values().stream().anyMatch(TokenCheck::isSharedTokenRevoked));
     }
   }
 
@@ -67,12 +77,17 @@ public final class MetricRoutes {
         "GET",
         "/metrics",
         Access.METRICS,
-        _ -> {
+        request -> {
           // Counters that lack a loop would seem to have been reset.
           List<LoopMetrics> metrics =
               limitWait(loops.callOnLoops(LoopMetrics::readFrom)).join().orElse(null);
-          return metrics == null
-              ? createTimeoutResponse()
+          if (metrics == null) {
+            return createTimeoutResponse();
+          }
+          return request.getCaller().equals(Caller.SHARED)
+                  && metrics.stream().anyMatch(LoopMetrics::isSharedTokenRevoked)
+              ? RouteResponse.ofError(
+                  HttpStatus.FORBIDDEN, "the token client is revoked; use metrics.token")
               : encodeMetrics(metrics, dataDirectory.toFile());
         });
   }

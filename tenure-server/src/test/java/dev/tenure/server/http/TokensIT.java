@@ -68,6 +68,10 @@ class TokensIT {
         assertStatus(403, revoked, "GET", "contexts/Vault");
         assertStatus(403, revoked, "GET", "openapi.json");
       }
+      try (ClusterHttpClient scraper = new ClusterHttpClient(shared.strip())) {
+        assertThat(scraper.sendRequest(cluster.getNode(0), "GET", "/metrics").statusCode())
+            .isEqualTo(403);
+      }
       assertStatus(200, rotation.getFirst(), "POST", "contexts/Vault/v/visit");
       assertThat(runTokens(0, "list").lines().map(line -> line.split("[. ]", 2)[0]))
           .containsExactly("TOKEN", "desk", "reports");

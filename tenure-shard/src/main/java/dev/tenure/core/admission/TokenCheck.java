@@ -1,9 +1,12 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.execution.Permissions;
 import dev.tenure.core.listing.ScanRequest;
+import dev.tenure.core.partition.PartitionReader;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Caller;
@@ -11,6 +14,7 @@ import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.topic.TopicRequest;
 import dev.tenure.core.unit.SystemContexts;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +45,7 @@ public final class TokenCheck {
     String descriptor = Caller.findDescriptor(client);
     boolean isValid =
         descriptor == null
-            ? !isStored(SHARED_KEY, store)
+            ? !isSharedTokenRevoked(store)
             : descriptor.equals(ADMIN_DESCRIPTOR)
                 || isStored(Caller.createUnitKey(descriptor), store);
     return isValid
@@ -50,12 +54,29 @@ public final class TokenCheck {
             "forbidden: the token " + Caller.ofClient(client).getTokenName() + " is revoked");
   }
 
-  /** Returns why {@code client} may not use subscriptions, or null if it may. */
-  public static @Nullable String findSubscriberProblem(Address client, UnitStore store) {
+  /** Returns why {@code client} may not send the {@link TopicRequest} {@code payload}, or null. */
+  public static @Nullable String findSubscriberProblem(
+      Address client, byte[] payload, UnitStore store) {
     Refusal revocation = findRevocation(client, store);
     return revocation != null
         ? revocation.reason()
-        : Permissions.findSubscriberProblem(Caller.ofClient(client), false);
+        : Permissions.findSubscriberProblem(
+            Caller.ofClient(client), isAdministration(payload, store));
+  }
+
+  /** A subscriber starts with a creation, which changes nothing if the subscription exists. */
+  private static boolean isAdministration(byte[] payload, UnitStore store) {
+    try {
+      return switch (TopicRequest.readFrom(new ByteReader(payload))) {
+        case TopicRequest.ListBacklogs _, TopicRequest.Poll _, TopicRequest.Acknowledge _ -> false;
+        case TopicRequest.Create create ->
+            create.maxBacklogMib() != 0
+                || !PartitionReader.hasSubscription(store, create.subscription());
+        default -> true;
+      };
+    } catch (MalformedDataException | IllegalArgumentException _) {
+      return true;
+    }
   }
 
   /**
@@ -80,6 +101,10 @@ public final class TokenCheck {
       return EventOutcome.ofStatus(Reply.Status.EXPIRED);
     }
     return refusal == null ? outcome : EventOutcome.createRefusal(refusal);
+  }
+
+  public static boolean isSharedTokenRevoked(UnitStore store) {
+    return isStored(SHARED_KEY, store);
   }
 
   private static boolean isStored(byte[] key, UnitStore store) {

@@ -110,6 +110,10 @@ public final class PartitionReader {
     return PartitionRecord.decode(store.getValue(SystemContexts.PARTITIONS, createTopicKey(topic)));
   }
 
+  public static boolean hasSubscription(UnitStore store, SubscriptionName name) {
+    return store.getValue(SystemContexts.SUBSCRIPTIONS, createSubscriptionKey(name)) != null;
+  }
+
   @Nullable SubscriptionRecord findSubscription(SubscriptionName name) {
     byte[] value = store.getValue(SystemContexts.SUBSCRIPTIONS, createSubscriptionKey(name));
     return value == null ? null : SubscriptionRecord.decode(value);

@@ -22,11 +22,13 @@ import dev.tenure.core.environment.Message;
 import dev.tenure.core.event.ContendedUnits;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.LargeRunQueue;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.run.EventRunner;
+import dev.tenure.core.schema.TargetClassMark;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.StorageMeter;
@@ -238,13 +240,18 @@ public final class ShardHost {
       ResidentQuery.answerQuery(leader.getLeaderTerm(), sender, request);
     } else {
       messageCounts[shard]++;
-      leader.admission.handleRequest(sender, TokenCheck.stampRequest(sender, request));
+      // The payload may be handed down to a node of an earlier version.
+      Request readable =
+          nodeState.getActiveVersion() >= ClusterVersion.VERSION_9
+              ? request
+              : request.withTargetClass(TargetClassMark.NO_CLASS);
+      leader.admission.handleRequest(sender, TokenCheck.stampRequest(sender, readable));
     }
   }
 
   private void handleTopicRequest(LeaderTerm leader, Address client, Request request) {
     Consumer<TopicResponse> responder = response -> sendResponse(client, request, response);
-    String problem = TokenCheck.findSubscriberProblem(client, leader.getStore());
+    String problem = TokenCheck.findSubscriberProblem(client, request.payload(), leader.getStore());
     if (problem == null) {
       leader.getSubscriptions().handleRequest(request.payload(), responder);
     } else {

@@ -11,6 +11,7 @@ import dev.tenure.RolesAllowed;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.RefusedException;
 import dev.tenure.client.SubscriptionException;
+import dev.tenure.client.Subscriptions;
 import dev.tenure.client.TenureClient;
 import dev.tenure.client.WatchListener;
 import dev.tenure.core.client.Completion;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -180,6 +182,34 @@ class PermissionMatrixTest {
           })
           .containsExactly("COMMITTED", "EXPIRED", "EXPIRED", "COMMITTED", "COMMITTED", "EXPIRED");
     }
+  }
+
+  @Test
+  void onlyWritingSubscribersAdministerSubscriptions() {
+    admin.getSubscriptions().createSubscription("visits", "existing");
+
+    assertAllowed("admin client doctor reader", each -> each.getSubscriptions().listBacklogs());
+    assertAdministration(
+        "admin client doctor reader", each -> each.createSubscription("visits", "existing"));
+    assertAdministration(
+        "admin client doctor", each -> each.createSubscription("visits", "existing", 1));
+    assertAdministration(
+        "admin client doctor", each -> each.createSubscription("visits", createName()));
+    assertAdministration(
+        "admin client doctor",
+        each -> {
+          admin.getSubscriptions().createSubscription("visits", "deleted");
+          each.deleteSubscription("visits", "deleted");
+        });
+  }
+
+  private void assertAdministration(String expectedNames, Consumer<Subscriptions> request) {
+    assertAllowed(
+        expectedNames,
+        client -> {
+          request.accept(client.getSubscriptions());
+          return true;
+        });
   }
 
   /** A request is allowed unless it is forbidden, or returns false. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     target to have, if converting the arguments depended on it; else 0
  * @param resultTypeHash of the result type that the caller expects, or 0. Only a call with an
  *     idempotency key or from HTTP needs it
+ * @param targetClassId see {@link TargetClassMark}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Invocation(
@@ -31,7 +32,8 @@ public record Invocation(
     long fingerprint,
     byte[] arguments,
     int typesHash,
-    long resultTypeHash) {
+    long resultTypeHash,
+    int targetClassId) {
   /** Format 1 has no fingerprint. */
   private static final int FORMAT_VERSION = 2;
 
@@ -51,6 +53,25 @@ public record Invocation(
     CALL,
     CREATION,
     SYSTEM_EVENT
+  }
+
+  public Invocation(
+      Kind kind,
+      ContextKey target,
+      int methodId,
+      long fingerprint,
+      byte[] arguments,
+      int typesHash,
+      long resultTypeHash) {
+    this(
+        kind,
+        target,
+        methodId,
+        fingerprint,
+        arguments,
+        typesHash,
+        resultTypeHash,
+        TargetClassMark.NO_CLASS);
   }
 
   public static Invocation ofCall(
@@ -104,6 +125,7 @@ public record Invocation(
   public static Invocation decode(byte[] payload) {
     ByteReader reader = VersionPin.skipPin(payload);
     CallerStamp.skipStamp(reader, payload);
+    int targetClassId = TargetClassMark.readMark(reader, payload);
     var unused = skipMarker(reader, payload, WATCH_MARKER);
     int typesHash = skipMarker(reader, payload, TYPES_MARKER) ? reader.readInt() : 0;
     long resultTypeHash = skipMarker(reader, payload, RESULT_TYPE_MARKER) ? reader.readLong() : 0;
@@ -115,7 +137,8 @@ public record Invocation(
         formatVersion == 1 ? Fingerprints.NONE : reader.readLong(),
         reader.readRaw(reader.getRemaining()),
         typesHash,
-        resultTypeHash);
+        resultTypeHash,
+        targetClassId);
   }
 
   /**
@@ -130,6 +153,7 @@ public record Invocation(
     reader.reset(payload, pinLength, payload.length - pinLength);
     try {
       CallerStamp.skipStamp(reader, payload);
+      TargetClassMark.readMark(reader, payload);
       var unused = skipMarker(reader, payload, WATCH_MARKER);
       reader.skipBytes(skipMarker(reader, payload, TYPES_MARKER) ? Integer.BYTES : 0);
       reader.skipBytes(skipMarker(reader, payload, RESULT_TYPE_MARKER) ? Long.BYTES : 0);
@@ -147,11 +171,12 @@ public record Invocation(
   public static boolean isWatched(byte[] payload) {
     ByteReader reader = VersionPin.skipPin(payload);
     CallerStamp.skipStamp(reader, payload);
+    TargetClassMark.readMark(reader, payload);
     return skipMarker(reader, payload, WATCH_MARKER);
   }
 
   public byte[] encodeWatched() {
-    return new ByteWriter().writeByte(WATCH_MARKER).writeRaw(encode()).toByteArray();
+    return encode(/* isWatched= */ true);
   }
 
   /** Skips the next byte of {@code reader} if it is {@code marker}, and returns whether it is. */
@@ -165,17 +190,49 @@ public record Invocation(
   }
 
   public Invocation withTypesHash(int hash) {
-    return new Invocation(kind, target, methodId, fingerprint, arguments, hash, resultTypeHash);
+    return new Invocation(
+        kind, target, methodId, fingerprint, arguments, hash, resultTypeHash, targetClassId);
+  }
+
+  /**
+   * Returns this call of {@code method} for a client that has named the target's class {@code
+   * type}. It gets a mark unless the target's key or the method implies that class.
+   */
+  public Invocation withTargetClass(Class<?> type, MethodModel method) {
+    return type.isAssignableFrom(method.getDeclaringClass())
+            || StoredNames.getClassId(type) == target.getClassId()
+        ? this
+        : withTargetClassId(StoredNames.getClassId(type));
+  }
+
+  public Invocation withTargetClassId(int classId) {
+    return new Invocation(
+        kind, target, methodId, fingerprint, arguments, typesHash, resultTypeHash, classId);
   }
 
   /** Returns this invocation of {@code method} with the hash of that method's result type. */
   public Invocation withResultTypeHash(MethodModel method) {
     return new Invocation(
-        kind, target, methodId, fingerprint, arguments, typesHash, method.getResultTypeHash());
+        kind,
+        target,
+        methodId,
+        fingerprint,
+        arguments,
+        typesHash,
+        method.getResultTypeHash(),
+        targetClassId);
   }
 
   public byte[] encode() {
-    ByteWriter writer = new ByteWriter(arguments.length + 40);
+    return encode(/* isWatched= */ false);
+  }
+
+  private byte[] encode(boolean isWatched) {
+    ByteWriter writer =
+        TargetClassMark.writeMark(new ByteWriter(arguments.length + 40), targetClassId);
+    if (isWatched) {
+      writer.writeByte(WATCH_MARKER);
+    }
     if (typesHash != 0) {
       writer.writeByte(TYPES_MARKER).writeInt(typesHash);
     }

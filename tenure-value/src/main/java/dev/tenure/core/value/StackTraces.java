@@ -1,8 +1,8 @@
 package dev.tenure.core.value;
 
-import java.nio.ByteBuffer;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -2,10 +2,9 @@ package dev.tenure.core.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.tenure.core.value.StackTraces;
 import dev.tenure.core.client.Completion.Status;
 import dev.tenure.core.refusal.RefusalCause;
-import dev.tenure.core.value.ExceptionCodec;
+import dev.tenure.core.value.StackTraces;
 import dev.tenure.core.watch.WatchedResult;
 import dev.tenure.core.watch.WatchedResult.Source;
 import java.nio.ByteBuffer;

@@ -3,6 +3,7 @@ package dev.tenure.core.request;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.schema.TargetClassMark;
 
 /**
  * The only message from a client to a node on the client channel.
@@ -63,14 +64,21 @@ public record Request(
   }
 
   public static Request readFrom(ByteReader reader) {
-    return new Request(
-        reader.readEnum(KINDS),
-        RequestId.readFrom(reader),
-        reader.readVarInt(),
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readBoolean(),
-        reader.readBytes());
+    Request request =
+        new Request(
+            reader.readEnum(KINDS),
+            RequestId.readFrom(reader),
+            reader.readVarInt(),
+            reader.readVarLong(),
+            reader.readVarInt(),
+            reader.readBoolean(),
+            reader.readBytes());
+    return reader.hasRemaining() ? request.withTargetClass(reader.readInt()) : request;
+  }
+
+  /** Returns this request with the {@link TargetClassMark} of {@code classId}, or with none. */
+  public Request withTargetClass(int classId) {
+    return withPayload(TargetClassMark.replaceMark(payload, classId));
   }
 
   public Request withPayload(byte[] newPayload) {
@@ -82,14 +90,21 @@ public record Request(
         kind, id.withEpoch(epoch), copy, acknowledgedBelow, timeoutMs, isExclusive, payload);
   }
 
+  /** A {@link TargetClassMark} is sent last, where a node before version 9 ignores it. */
   @Override
   public void writeTo(ByteWriter writer) {
+    boolean isEvent = kind == Kind.ONLY_COPY || kind == Kind.RETRY;
+    int classId = isEvent ? TargetClassMark.readClassId(payload) : TargetClassMark.NO_CLASS;
     id.writeTo(writer.writeEnum(kind));
     writer
         .writeVarInt(copy)
         .writeVarLong(acknowledgedBelow)
         .writeVarInt(timeoutMs)
         .writeBoolean(isExclusive)
-        .writeBytes(payload);
+        .writeBytes(
+            isEvent ? TargetClassMark.replaceMark(payload, TargetClassMark.NO_CLASS) : payload);
+    if (classId != TargetClassMark.NO_CLASS) {
+      writer.writeInt(classId);
+    }
   }
 }
