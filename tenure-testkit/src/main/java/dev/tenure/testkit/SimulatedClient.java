@@ -110,12 +110,13 @@ public final class SimulatedClient implements Connection {
   }
 
   public TokenRegistry getTokenRegistry() {
-    return new TokenRegistry(arguments -> {
-      CompletableFuture<AdminResult> result = new CompletableFuture<>();
-      sendAdminCommand(
-          TokenRegistry.COORDINATOR_SHARD, TokenRegistry.COMMAND, arguments, result::complete);
-      return result;
-    });
+    return new TokenRegistry(
+        (shard, command, arguments) -> {
+          CompletableFuture<AdminResult> result = new CompletableFuture<>();
+          sendAdminCommand(shard, command, arguments, result::complete);
+          return result;
+        },
+        router.getMap());
   }
 
   @Override

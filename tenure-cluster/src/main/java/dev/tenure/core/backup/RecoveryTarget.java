@@ -7,6 +7,7 @@ import dev.tenure.core.commit.CommitHistory;
 import dev.tenure.core.commit.RecoveryMarker;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.Generations;
+import dev.tenure.core.request.TokenList;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.unit.ContextKey;
@@ -102,12 +103,17 @@ public final class RecoveryTarget {
    * The state of one shard.
    *
    * @param attemptIds those of its logged grants, staged plans and decisions
+   * @param tokens null from a node before version 9
    */
-  public record Inspection(boolean isFenced, long generation, List<String> attemptIds)
+  public record Inspection(
+      boolean isFenced, long generation, List<String> attemptIds, @Nullable TokenList tokens)
       implements Message {
     public static Inspection readFrom(ByteReader reader) {
       return new Inspection(
-          reader.readBoolean(), reader.readVarLong(), reader.readList(ByteReader::readString));
+          reader.readBoolean(),
+          reader.readVarLong(),
+          reader.readList(ByteReader::readString),
+          reader.hasRemaining() ? TokenList.readFrom(reader) : null);
     }
 
     @Override
@@ -116,6 +122,9 @@ public final class RecoveryTarget {
           .writeBoolean(isFenced)
           .writeVarLong(generation)
           .writeList(attemptIds, (id, _) -> writer.writeString(id));
+      if (tokens != null) {
+        tokens.writeTo(writer);
+      }
     }
   }
 
@@ -203,7 +212,8 @@ public final class RecoveryTarget {
         Stream.of(SystemContexts.PREPARES, SystemContexts.DECISIONS)
             .flatMap(context -> store.getAllUnits(context).stream())
             .map(record -> HexFormat.of().formatHex(record.key()))
-            .toList());
+            .toList(),
+        TokenList.ofUnits(store.getAllUnits(SystemContexts.TOKENS)));
   }
 
   Message handleRead(ByteReader arguments) {

@@ -8,6 +8,8 @@ import dev.tenure.core.commit.RestoreMarker.Phase;
 import dev.tenure.core.commit.RestoredAttempts;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.request.Caller;
+import dev.tenure.core.request.TokenList;
 import dev.tenure.core.store.WriteBatch;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
@@ -54,6 +56,7 @@ public final class RestoreClient {
   private final NavigableMap<Integer, RestoreStatus> statuses = new TreeMap<>();
 
   private final Map<Integer, WriteBatch> pendingBatches = new HashMap<>();
+  private final BackupTokens tokens = new BackupTokens();
 
   /** The shards that have lost the restore, beside others that may have served since. */
   private List<Integer> emptiedShards = List.of();
@@ -70,8 +73,19 @@ public final class RestoreClient {
     this.mayBeRecovered = backup.getHeader().clusterId() == ClusterMap.NO_CLUSTER;
   }
 
-  /** Restores the backup into the cluster that has {@code map}, and returns once it serves. */
+  /** Restores the backup into a cluster whose credentials are not known. */
   public void restoreBackup(ClusterMap map) throws IOException {
+    var _ = restoreBackup(map, null);
+  }
+
+  /**
+   * Restores the backup into the cluster that has {@code map}, and returns the backup's tokens once
+   * it serves. The cluster keeps its own tokens and revocations.
+   *
+   * @param credentialsMarker see {@link Caller#createCredentialsMarker}
+   */
+  public BackupTokens restoreBackup(ClusterMap map, @Nullable Caller credentialsMarker)
+      throws IOException {
     checkLayout(map);
     inspectShards();
     for (int count = 1; count < MAX_INSPECTIONS && hasOwnData(); count++) {
@@ -83,8 +97,10 @@ public final class RestoreClient {
       sendSteps(Phase.LOADING, _ -> true);
     } while (!statuses.values().stream().allMatch(RestoreStatus::isCleared));
     loadShards();
+    loadRevocations(tokens.listSharedRevocations(credentialsMarker));
     sendSteps(Phase.RESTORED, _ -> true);
     requireNoEmptiedShards();
+    return tokens;
   }
 
   private void checkLayout(ClusterMap map) throws IOException {
@@ -176,6 +192,8 @@ public final class RestoreClient {
               mayBeRecovered |=
                   Arrays.equals(key, RecoveryMarker.KEY)
                       || Arrays.equals(key, SystemContexts.RECOVERED_SOURCE_KEY);
+            } else if (context.equals(SystemContexts.TOKENS)) {
+              tokens.recordWrite(shard, key, value);
             } else if (!attempts.interceptWrite(shard, context, key, value)) {
               addWrite(shard, context, key, value);
             }
@@ -194,6 +212,16 @@ public final class RestoreClient {
             SystemContexts.RECOVERED_SOURCE_KEY,
             CounterCodec.encode(1));
       }
+    }
+    sendSteps(Phase.LOADING, pendingBatches::containsKey);
+  }
+
+  private void loadRevocations(List<Caller> revoked) throws IOException {
+    TokenList empty = new TokenList(List.of(), List.of());
+    for (int shard : statuses.keySet()) {
+      empty.forEachChange(
+          empty.revokeCallers(revoked),
+          (key, _, value) -> addWrite(shard, SystemContexts.TOKENS, key, value));
     }
     sendSteps(Phase.LOADING, pendingBatches::containsKey);
   }

@@ -44,7 +44,12 @@ final class RestoreTarget {
   }
 
   RestoreStatus getStatus() {
-    return RestoreStatus.of(store);
+    RestoreStatus status = RestoreStatus.of(store);
+    boolean isCleared =
+        store.getByteCount() + store.countProtocolBytes()
+            == store.getByteCount(SystemContexts.RESTORE)
+                + store.getByteCount(SystemContexts.TOKENS);
+    return new RestoreStatus(status.marker(), status.hasData(), isCleared);
   }
 
   RestoreStatus handleStep(ByteReader arguments) {
@@ -90,7 +95,9 @@ final class RestoreTarget {
     SystemKeyMigration.migrateKeys(log);
     int keyBytes = 0;
     for (ContextKey context : store.getContexts()) {
-      while (!context.equals(SystemContexts.RESTORE) && store.getByteCount(context) > 0) {
+      boolean isKept =
+          context.equals(SystemContexts.RESTORE) || context.equals(SystemContexts.TOKENS);
+      while (!isKept && store.getByteCount(context) > 0) {
         if (keyBytes >= MAX_DELETED_KEY_BYTES) {
           return;
         }

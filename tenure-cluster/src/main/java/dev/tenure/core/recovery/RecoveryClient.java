@@ -75,6 +75,7 @@ public final class RecoveryClient {
     awaitResolution(generationsByFencedShard);
     RecoverySession session = new RecoverySession(connection, layout, generationsByFencedShard);
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
+    TokenRepair.repairTokens(session, inspectShards());
     new VersionRepair(session).repairVersions();
     for (Finding finding : new PartialEventAudit(session).findPartialEvents()) {
       if (!reportedFindings.contains(finding)) {

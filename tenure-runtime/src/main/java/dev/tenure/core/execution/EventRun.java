@@ -222,7 +222,7 @@ final class EventRun implements RunHandler {
         && event.methodId() != ContextFilter.EVENT_NUMBER) {
       throw new IllegalArgumentException("a client cannot invoke system event " + event.methodId());
     }
-    return SystemEvents.runEvent(event, table, outbox);
+    return SystemEvents.runEvent(event, table, outbox, input.activeVersion());
   }
 
   private byte[] runApplicationEvent(Invocation event) throws Throwable {

@@ -43,6 +43,8 @@ public final class SystemEvents {
   private static final int RELOCATE = 15;
   private static final int INDEX_STEP = 29;
   private static final int EDIT_TOKENS = 30;
+  private static final int REVOKE_LOCALLY = 40;
+  private static final int TRANSFER_REVOCATIONS = 41;
   static final int CHANGE_SHARES = 20;
 
   /** The shard's leader runs this event around a client's call. It is never stored. */
@@ -169,6 +171,17 @@ public final class SystemEvents {
     return Invocation.ofSystemEvent(SystemContexts.TOKENS, EDIT_TOKENS, edit.encode()).encode();
   }
 
+  public static byte[] encodeLocalRevocation(LocalRevocation revocation) {
+    return Invocation.ofSystemEvent(SystemContexts.TOKENS, REVOKE_LOCALLY, revocation.encode())
+        .encode();
+  }
+
+  static Invocation createRevocationTransfer(int sourceShard, int recipientShard) {
+    byte[] arguments =
+        new ByteWriter().writeInt(sourceShard).writeInt(recipientShard).toByteArray();
+    return Invocation.ofSystemEvent(SystemContexts.TOKENS, TRANSFER_REVOCATIONS, arguments);
+  }
+
   /** Returns the payload of a {@link StatePurge} event. */
   public static byte[] encodePurge(List<StatePurge.Task> tasks) {
     return Invocation.ofSystemEvent(
@@ -229,7 +242,8 @@ public final class SystemEvents {
   }
 
   /** Runs the system event {@code invocation} and returns its result. */
-  static byte[] runEvent(Invocation invocation, ContextTable table, Outbox outbox) {
+  static byte[] runEvent(
+      Invocation invocation, ContextTable table, Outbox outbox, int activeVersion) {
     ByteReader arguments = new ByteReader(invocation.arguments());
     OwnershipGraph graph = table.beginGraphChange();
     return switch (invocation.methodId()) {
@@ -250,7 +264,12 @@ public final class SystemEvents {
           new FieldInspection(
                   table, invocation.target(), arguments.readEnum(FieldInspection.Extent.values()))
               .recordFields();
-      case EDIT_TOKENS -> TokenEdit.readFrom(arguments).applyEdit(table.getTransaction());
+      case EDIT_TOKENS ->
+          TokenEdit.readFrom(arguments).applyEdit(table.getTransaction(), activeVersion);
+      case REVOKE_LOCALLY ->
+          LocalRevocation.readFrom(arguments).applyRevocation(table.getTransaction(), outbox);
+      case TRANSFER_REVOCATIONS ->
+          LocalRevocation.transferRevocations(arguments, table.getTransaction());
       case INDEX_STEP -> IndexStep.readFrom(arguments).performStep(table);
       case FILTER -> FilterEvent.selectIds(arguments, table, graph);
       case MIGRATION_STEP ->

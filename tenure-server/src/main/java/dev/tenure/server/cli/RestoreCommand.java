@@ -2,11 +2,14 @@ package dev.tenure.server.cli;
 
 import dev.tenure.core.backup.BackupFile;
 import dev.tenure.core.backup.BackupHeader;
+import dev.tenure.core.backup.BackupTokens;
 import dev.tenure.core.backup.RestoreClient;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.request.Caller;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.Deployments;
+import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -56,8 +59,11 @@ final class RestoreCommand implements Callable<Integer> {
     long startNs = System.nanoTime();
     try (AdminSession session = ClusterOption.openAdminSession(descriptorFile)) {
       ClusterMap map = addMissingShards(session, backup.getHeader());
-      new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
-          .restoreBackup(map);
+      Caller marker = TokensCommand.createCredentialsMarker(ClusterDescriptor.read(descriptorFile));
+      BackupTokens tokens =
+          new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
+              .restoreBackup(map, marker);
+      printTokenAdvice(tokens, marker);
       Deployments.loadStoredVersion(session);
     }
     System.out.printf(
@@ -80,6 +86,25 @@ final class RestoreCommand implements Callable<Integer> {
       return new ClusterOperator(session).addShards(header.shardCount(), GROWTH_TIMEOUT);
     }
     return map;
+  }
+
+  private static void printTokenAdvice(BackupTokens tokens, Caller credentialsMarker) {
+    if (!tokens.listSharedRevocations(credentialsMarker).isEmpty()) {
+      System.out.println(
+          "client.token is revoked, as in the backup; 'tenure tokens reinstate-client' admits it.");
+    }
+    if (!tokens.listNamedCallers().isEmpty()) {
+      System.out.println(
+          "The backup's named tokens are not restored, since they may have been revoked. To replace them, run:");
+    }
+    tokens.listNamedCallers().stream()
+        .map(caller ->
+            "  tenure tokens create "
+                + caller.name()
+                + (caller.roles().isEmpty() ? "" : " --role " + String.join(",", caller.roles()))
+                + (caller.isReadOnly() ? " --read-only" : ""))
+        .distinct()
+        .forEach(System.out::println);
   }
 
   static void printRequirements(BackupHeader header) {

@@ -1,8 +1,10 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.node.TokenRegistry;
 import dev.tenure.core.request.Caller;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
+import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.Role;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -85,10 +87,16 @@ final class TokensCommand {
       throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
       List<Caller> callers = selectCallers(session, name);
+      List<Caller> revoked = new ArrayList<>(callers);
       if (callers.contains(Caller.SHARED)) {
-        editCallers(session, callers, List.of());
-      } else {
-        editCallers(session, List.of(), callers);
+        revoked.add(createCredentialsMarker(cluster.readDescriptor()));
+      }
+      List<Integer> missingShards =
+          Deployments.awaitResult(Deployments.openTokenRegistry(session).revokeCallers(revoked));
+      if (!missingShards.isEmpty()) {
+        throw new IOException(
+            "%s is revoked on all shards but %s, which did not answer; they get the revocation from the others once they do"
+                .formatted(name, missingShards));
       }
       callers.forEach(caller -> System.out.println("Revoked " + caller.getTokenName() + "."));
     }
@@ -100,6 +108,13 @@ final class TokensCommand {
       editCallers(session, List.of(), List.of(Caller.SHARED));
     }
     System.out.println("client.token is valid.");
+  }
+
+  /** See {@link Caller#createCredentialsMarker}. Its 32 bits cannot replace a token. */
+  static Caller createCredentialsMarker(ClusterDescriptor descriptor) throws IOException {
+    String signedText =
+        descriptor.loadCredentials(Role.ADMIN).createToken(Caller.createCredentialsMarker(0));
+    return Caller.createCredentialsMarker(signedText.hashCode());
   }
 
   private static Caller createCaller(String name, List<String> roles, boolean isReadOnly) {
@@ -125,13 +140,13 @@ final class TokensCommand {
   }
 
   private static List<Caller> listValidCallers(AdminSession session) throws IOException {
-    List<Caller> callers =
-        new ArrayList<>(
-            Deployments.awaitResult(Deployments.openTokenRegistry(session).listCallers()));
-    if (!callers.remove(Caller.SHARED)) {
-      callers.addFirst(Caller.SHARED);
+    TokenRegistry.Listing listing =
+        Deployments.awaitResult(Deployments.openTokenRegistry(session).listValidCallers());
+    if (!listing.unavailableShards().isEmpty()) {
+      System.err.println(
+          "Shards " + listing.unavailableShards() + " did not answer, and may admit other tokens.");
     }
-    return callers;
+    return listing.validCallers();
   }
 
   private static void editCallers(AdminSession session, List<Caller> added, List<Caller> removed)

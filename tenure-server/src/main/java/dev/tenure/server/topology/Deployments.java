@@ -28,6 +28,9 @@ public final class Deployments {
   /** Longer than an event's deadline, so that a refusal arrives with its reason. */
   private static final Duration EVENT_TIMEOUT = Duration.ofSeconds(20);
 
+  /** Longer than an event's deadline too. A revocation waits this long for a failed shard. */
+  private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(3);
 
   private Deployments() {}
@@ -105,13 +108,16 @@ public final class Deployments {
 
   private static Deployer createDeployer(AdminSession session) throws IOException {
     return new Deployer(
-        (shard, command, arguments) -> sendToLeader(session, shard, command, arguments),
+        (shard, command, arguments) ->
+            sendToLeader(session, shard, command, arguments, EVENT_TIMEOUT),
         session.awaitMap().shardLayout());
   }
 
-  public static TokenRegistry openTokenRegistry(AdminSession session) {
-    return new TokenRegistry(arguments ->
-        sendToLeader(session, TokenRegistry.COORDINATOR_SHARD, TokenRegistry.COMMAND, arguments));
+  public static TokenRegistry openTokenRegistry(AdminSession session) throws IOException {
+    return new TokenRegistry(
+        (shard, command, arguments) ->
+            sendToLeader(session, shard, command, arguments, TOKEN_TIMEOUT),
+        session.awaitMap());
   }
 
   /** Waits for {@code operation}, which fails with an {@link IOException}. */
@@ -124,9 +130,9 @@ public final class Deployments {
   }
 
   private static CompletableFuture<AdminResult> sendToLeader(
-      AdminSession session, int shard, String command, Message arguments) {
+      AdminSession session, int shard, String command, Message arguments, Duration timeout) {
     try {
-      return session.sendToLeader(shard, command, arguments, EVENT_TIMEOUT);
+      return session.sendToLeader(shard, command, arguments, timeout);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,7 +52,7 @@ class StoredGrowthTest {
     SimulatedCluster cluster = startEmptyCluster(NODE_COUNT, 2);
     GrownClusterBackupTest.addShards(cluster); // The simulator keeps this cluster's shard count.
     DiskArchives.importDisks(cluster, fixture.resolve(DATA_FILE), workDirectory);
-    checkState(cluster);
+    checkState(cluster, List.of("shop"));
   }
 
   @ParameterizedTest
@@ -64,7 +65,7 @@ class StoredGrowthTest {
         cluster,
         new SimulatedConnection(cluster),
         Files.readAllBytes(fixture.resolve(BACKUP_FILE)));
-    checkState(cluster);
+    checkState(cluster, /* expectedTokenNames= */ List.of());
   }
 
   static void writeFixture(Path parent, Path workDirectory) throws IOException {
@@ -95,7 +96,7 @@ class StoredGrowthTest {
     DiskArchives.exportDisks(cluster, fixture.resolve(DATA_FILE), workDirectory);
   }
 
-  private static void checkState(SimulatedCluster cluster) {
+  private static void checkState(SimulatedCluster cluster, List<String> expectedTokenNames) {
     var connection = cluster.addClient();
     TenureClient client = new TenureClient(connection).withRetries(Duration.ofMinutes(1));
     int soldCount = 5 * BUYER_COUNT;
@@ -110,7 +111,7 @@ class StoredGrowthTest {
     assertThatThrownBy(() -> sellItems(client, 1, 1)).hasMessage("sold out");
     assertThat(cluster.await(connection.getTokenRegistry().listCallers()))
         .extracting(Caller::name)
-        .containsExactly("shop");
+        .isEqualTo(expectedTokenNames);
     cluster.checkInvariants();
   }
 

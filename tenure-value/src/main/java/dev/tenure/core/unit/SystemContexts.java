@@ -66,10 +66,7 @@ public final class SystemContexts {
   /** The published messages of this shard's partitions. */
   public static final ContextKey MESSAGES = new ContextKey(52, "");
 
-  /**
-   * The valid named tokens, and the shared one if it is revoked. All shards have the same, and no
-   * secret.
-   */
+  /** The valid and the revoked tokens, without their secrets. */
   public static final ContextKey TOKENS = new ContextKey(90, "");
 
   /** The entries of all indexes for the values that hash to this shard. */
