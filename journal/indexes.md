@@ -29,4 +29,4 @@ Events maintain a new index from the switch on. `deploy` then lists the contexts
 Verifying each match against its context would have made stale entries harmless, and epochs unnecessary for them. But it cannot find a missing entry, and costs a participant for each match.
 
 ## Limits
-`recover` reports an event that has lost its index entry as partly applied, and does not repair the index. A build that is interrupted starts again from the first context.
+[Index states](index-states.md) later added the repair after `recover`. A build that is interrupted starts again from the first context.

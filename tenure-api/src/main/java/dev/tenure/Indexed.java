@@ -13,7 +13,7 @@ import java.lang.annotation.Target;
  *
  * <p>A look-up compares exactly. A change needs the shards of the old and the new value. Uniqueness
  * is checked when the event ends, so two contexts can swap their values. A deployment erases a
- * removed index, and rebuilds one that becomes unique or whose field changes its type or class.
+ * removed index and builds a new one, which refuses look-ups and unique values until then.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

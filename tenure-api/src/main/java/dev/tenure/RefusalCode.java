@@ -18,7 +18,10 @@ public enum RefusalCode {
    * The event's code exceeded a limit on steps, time, memory or depth, or its node cannot run it.
    */
   LIMIT_EXCEEDED(false),
-  /** A look-up, a deployment or a change of leader ended the event before it was decided. */
+  /**
+   * A look-up, a deployment or a change of leader ended the event before it was decided, or it
+   * needs an index that is not built yet.
+   */
   ABORTED(true),
   /** The client was closed. */
   CLOSED(false),

@@ -68,10 +68,7 @@ public class AdminConnection implements ClusterConnection {
   public void reconcileShards(Damage.Listener listener) {
     try {
       new RecoveryClient(
-              this,
-              cluster.getShardLayout(),
-              cluster.getSimulation().splitRandom().nextLong(),
-              listener)
+              this, cluster.getMap(), cluster.getSimulation().splitRandom().nextLong(), listener)
           .reconcileShards();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -21,6 +21,7 @@ record RestoreStatus(RestoreMarker marker, boolean hasData, boolean isCleared) i
             - store.getByteCount(SystemContexts.RESTORE);
     long runtimeByteCount =
         store.getByteCount(SystemContexts.APPLICATION)
+            + store.getByteCount(SystemContexts.INDEXES)
             + store.getByteCount(SystemContexts.TOKENS)
             + store.getByteCount(SystemContexts.LATEST_TIME)
             + store.getByteCount(SystemContexts.COMMIT_HISTORY)

@@ -69,7 +69,7 @@ public final class ApplicationKeys {
   /** Returns the history of a {@code version} that has no {@linkplain #findHistoryKey key}. */
   static VersionHistory getImplicitHistory(byte[] version) {
     return getHistorySuffix(version).length == 0
-        ? VersionHistory.EMPTY.withLostIdentity(null)
+        ? VersionHistory.EMPTY.withLostIdentity(null).withIndexBuilds(null)
         : VersionHistory.EMPTY;
   }
 

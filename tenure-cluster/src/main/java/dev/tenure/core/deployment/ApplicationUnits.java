@@ -26,14 +26,16 @@ final class ApplicationUnits {
 
   private final Transaction transaction;
   private final @Nullable Application running;
+  private final int activeVersion;
   private final int ownShard;
   private final ContextUnits own;
   private int shardCount;
 
   /** {@code running} is the current application if the event reads the descriptor. */
-  ApplicationUnits(Transaction transaction, @Nullable Application running) {
+  ApplicationUnits(Transaction transaction, @Nullable Application running, int activeVersion) {
     this.transaction = transaction;
     this.running = running;
+    this.activeVersion = activeVersion;
     this.ownShard = transaction.getView().getCoordinatorShard();
     this.own = openShard(ownShard);
   }
@@ -64,6 +66,9 @@ final class ApplicationUnits {
     own.writeUnit(ApplicationKeys.createBundleKey(version.digest()), bundle);
     own.writeUnit(ApplicationKeys.VERSION, encodedVersion);
     own.writeUnit(ApplicationKeys.UNORDERED_MEMBERS, CounterCodec.encode(0));
+    if (version.digest().equals(initial.bundle().getDigest())) {
+      IndexEpochs.recordInitialIndexes(transaction, activeVersion, initial.code().getSchema());
+    }
     return DeploymentStatus.of(version);
   }
 
@@ -107,7 +112,15 @@ final class ApplicationUnits {
     boolean isSameCode = next.digest().equals(current.digest());
     RegionalRules recordedRules = readHistory().rules();
     RegionalRules rules = recordedRules.isEmpty() ? recordedRules : RegionalRules.getLocal();
+    IndexEpochs indexEpochs =
+        new IndexEpochs(
+            requireRunning().code().getSchema(),
+            readHistory(),
+            application.code().getSchema(),
+            evolved.getPendingDrops(),
+            confirmations);
     if (isSameCode
+        && !indexEpochs.hasIgnoredIndexes()
         && stored.getPendingDrops().containsAll(evolved.getPendingDrops())
         && stored
             .getIdentities()
@@ -122,13 +135,7 @@ final class ApplicationUnits {
         evolved
             .createHistory(declared)
             .withRules(rules)
-            .withIndexEpochs(
-                IndexEpochs.computeEpochs(
-                    requireRunning().code().getSchema(),
-                    readHistory().indexEpochs(),
-                    application.code().getSchema(),
-                    next.number(),
-                    evolved.getPendingDrops()))
+            .withIndexBuilds(indexEpochs.applySwitch(transaction, activeVersion, next.number()))
             .withPurges(readHistory(), evolved.getPendingDrops(), next.number()));
     return createSwitchStatus(next, evolved);
   }

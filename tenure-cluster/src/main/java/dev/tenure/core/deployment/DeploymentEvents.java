@@ -116,7 +116,8 @@ final class DeploymentEvents {
         Transaction transaction =
             new Transaction(view, /* isViewAtomic= */ false, scope, new CounterProfiles())) {
       try {
-        byte[] status = event.apply(new ApplicationUnits(transaction, running)).encode();
+        byte[] status =
+            event.apply(new ApplicationUnits(transaction, running, input.activeVersion())).encode();
         return new RunResult.Planned(transaction.buildFootprint(true), false, status);
       } catch (RunAbortedError _) {
         return RunResult.Incomplete.CACHE_MISS;

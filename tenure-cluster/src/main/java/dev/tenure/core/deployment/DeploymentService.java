@@ -3,6 +3,7 @@ package dev.tenure.core.deployment;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.execution.IndexStates;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.Node;
 import dev.tenure.core.request.Reply;
@@ -37,6 +38,9 @@ public final class DeploymentService {
 
   /** 1 if the node has refused an event for its regional rules since the last deployment. */
   public static final String RULES_MISMATCH_GAUGE = "deployment.regional_rules_mismatch";
+
+  /** The indexes that a deployment has yet to build or verify, at the primary shard's leader. */
+  public static final String UNFINISHED_INDEXES_GAUGE = "deployment.unfinished_indexes";
 
   /** Starts the readiness problem of a node that cannot load the stored application. */
   public static final String LOAD_FAILURE_PREFIX = ApplicationCache.LOAD_FAILURE_PREFIX;
@@ -79,7 +83,24 @@ public final class DeploymentService {
         .registerGauge(
             RULES_MISMATCH_GAUGE,
             () -> runner.getApplication().rulesCheck().hasRefusedEvent() ? 1 : 0);
+    environment.counters().registerGauge(UNFINISHED_INDEXES_GAUGE, service::countUnfinishedIndexes);
     service.checkShards();
+  }
+
+  private long countUnfinishedIndexes() {
+    ShardHost host = node.getShardHost();
+    int shard = ApplicationKeys.PRIMARY_SHARD;
+    UnitStore store = host == null || host.getLeader(shard) == null ? null : host.getStore(shard);
+    byte[] version =
+        store == null ? null : store.getValue(SystemContexts.APPLICATION, ApplicationKeys.VERSION);
+    if (store == null || version == null || !runner.isLatestVersion(version)) {
+      return 0;
+    }
+    int activeVersion = Objects.requireNonNull(node.getMap()).activeVersion();
+    return runner
+        .getApplication()
+        .runner()
+        .countUnfinishedIndexes(store, activeVersion >= IndexStates.MIN_ACTIVE_VERSION);
   }
 
   private void submitEvent(ByteReader arguments, Consumer<AdminResult> callback) {

@@ -3,12 +3,17 @@ package dev.tenure.core.recovery;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Inspection;
+import dev.tenure.core.backup.RecoveryTarget.Location;
+import dev.tenure.core.backup.RecoveryTarget.Write;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.execution.IndexStates;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.recovery.PartialEventReport.Finding;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.ShardLayout;
+import dev.tenure.core.unit.SystemContexts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -32,6 +37,7 @@ public final class RecoveryClient {
 
   private final ClusterConnection connection;
   private final ShardLayout layout;
+  private final int activeVersion;
   private final long runId;
   private final Damage.Listener listener;
   private final Set<ContextKey> lostContexts = new HashSet<>();
@@ -39,9 +45,10 @@ public final class RecoveryClient {
 
   /** {@code runId} is a random number that distinguishes this run from others. */
   public RecoveryClient(
-      ClusterConnection connection, ShardLayout layout, long runId, Damage.Listener listener) {
+      ClusterConnection connection, ClusterMap map, long runId, Damage.Listener listener) {
     this.connection = connection;
-    this.layout = layout;
+    this.layout = map.shardLayout();
+    this.activeVersion = map.activeVersion();
     this.runId = runId;
     this.listener = listener;
   }
@@ -87,6 +94,9 @@ public final class RecoveryClient {
     ShareAudit.reportSplitCounters(session, listener);
     new DirectoryRepair(session, runId, this::recordDamage).repairDirectory();
     new OwnershipAudit(session, runId, lostContexts).reportBrokenEdges(listener);
+    if (activeVersion >= IndexStates.MIN_ACTIVE_VERSION) {
+      invalidateIndexes(session);
+    }
     RecoverySession.runCommand(
         connection,
         RecoveryTarget.FINISH,
@@ -94,6 +104,16 @@ public final class RecoveryClient {
         shard ->
             writer ->
                 writer.writeVarLong(Objects.requireNonNull(generationsByFencedShard.get(shard))));
+  }
+
+  /** A context and its entries are on different shards, either of which may have lost a write. */
+  private void invalidateIndexes(RecoverySession session) throws IOException {
+    Location location = new Location(SystemContexts.INDEXES, IndexStates.KEY);
+    byte[] states = IndexStates.ofRecovery(runId).encode();
+    for (int shard = 0; shard < layout.hashShardCount(); shard++) {
+      session.writeUnits(
+          shard, List.of(new Write(location, session.readUnit(shard, location), states)));
+    }
   }
 
   private void recordDamage(Damage damage, List<ContextKey> contexts, int shard, long omittedCount)

@@ -11,6 +11,7 @@ import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.MethodModel;
+import dev.tenure.core.store.UnitReader;
 import dev.tenure.core.transaction.CounterProfiles;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.OutboxKeys;
@@ -72,6 +73,22 @@ public final class ApplicationRunner implements EventRunner {
         catalog.getSchema().listEntryPoints(model).forEach(MethodModel::prepareInvoker);
       }
     }
+  }
+
+  /**
+   * Returns how many indexes are incomplete according to the {@code store} of a hash shard, or also
+   * unverified if {@code includesUnverified}.
+   */
+  public long countUnfinishedIndexes(UnitReader store, boolean includesUnverified) {
+    IndexStates states =
+        IndexStates.decode(store.getValue(SystemContexts.INDEXES, IndexStates.KEY));
+    return catalog.listIndexes().stream()
+        .filter(index ->
+            includesUnverified
+                ? !states.isVerified(index.build())
+                : !index.isComplete(
+                    states, key -> store.getValue(SystemContexts.INDEXES, key) != null))
+        .count();
   }
 
   public LostIdentityCheck getIdentityCheck() {

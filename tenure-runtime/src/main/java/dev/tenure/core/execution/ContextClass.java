@@ -10,6 +10,7 @@ import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.Instances;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,7 +80,7 @@ final class ContextClass {
         Arrays.stream(fields)
             .map(field -> IndexModel.findIndex(model, field))
             .filter(Objects::nonNull)
-            .map(index -> new StoredIndex(index, history.indexEpochs().getOrDefault(index.id(), 0)))
+            .map(index -> StoredIndex.of(index, history))
             .toList();
     @Nullable StoredIndex[] byField = new StoredIndex[fields.length];
     indexes.forEach(index -> byField[index.model().field().getIndex()] = index);
@@ -87,6 +88,10 @@ final class ContextClass {
     this.initialLevel = initialLevel;
     this.mayHaveMembers = Arrays.stream(fields).anyMatch(FieldModel::mayHoldContexts);
     this.memberRanges = computeMemberRanges(fields);
+  }
+
+  boolean isConcrete() {
+    return !Modifier.isAbstract(model.getType().getModifiers());
   }
 
   @Nullable StoredIndex findIndex(int fieldIndex) {

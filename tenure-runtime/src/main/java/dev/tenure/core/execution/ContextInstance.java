@@ -13,6 +13,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.AliasDetector;
 import dev.tenure.core.value.ObjectIdentities;
 import dev.tenure.core.value.UnknownMember;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -186,7 +187,9 @@ final class ContextInstance extends ContextState
 
   /** Returns the value of a field that is no collection, and guards it exactly. */
   @Nullable Object readExactValue(FieldModel field) {
+    // The code reads a final number as a constant, from the slot that a counter would take.
     return field.getKind() == FieldKind.COUNTER
+            && !Modifier.isFinal(field.getField().getModifiers())
         ? getFields().getCounter(field).readExact("an @Indexed field")
         : getFields().readField(field);
   }

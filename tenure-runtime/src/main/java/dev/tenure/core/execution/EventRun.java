@@ -324,6 +324,10 @@ final class EventRun implements RunHandler {
       new Prefetcher(catalog, transaction).prefetchContexts(table.getInstances(), invocation);
       return RunResult.Incomplete.CACHE_MISS;
     }
+    if (abortReason == AbortReason.INCOMPLETE_INDEX) {
+      return new RunResult.LimitExceeded(
+          transaction.buildFootprint(false), IndexChanges.createRefusal(scope.getAbortMessage()));
+    }
     boolean mayGetMoreSteps =
         abortReason == AbortReason.STEPS_EXHAUSTED
             && input.stepBudget() < EventInput.MAX_FOLLOW_UP_STEPS;

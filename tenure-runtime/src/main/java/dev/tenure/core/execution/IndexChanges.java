@@ -1,9 +1,13 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.DuplicateContextException;
+import dev.tenure.core.hook.AbortReason;
 import dev.tenure.core.listing.IndexQuery;
+import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.StoredNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,11 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the indexes equal to the fields in one run, and looks values up. */
 final class IndexChanges {
-  private static final int SKIPPED_ENTRIES_PER_READ = 4_096;
+  private static final int MAX_PAGE_ENTRIES = 4_096;
+  private static final int INCOMPLETE_RETRY_AFTER_MS = 1_000;
 
   /** The value of one indexed field, as its index has it. */
   private static final class IndexedValue {
@@ -49,6 +55,14 @@ final class IndexChanges {
     this.transaction = table.getTransaction();
   }
 
+  /**
+   * Returns the refusal for {@link AbortReason#INCOMPLETE_INDEX}, with a cause that all clients
+   * know.
+   */
+  static Refusal createRefusal(String reason) {
+    return RefusalCause.ABORTED.createRefusal(reason).withRetryAfterMs(INCOMPLETE_RETRY_AFTER_MS);
+  }
+
   /** Call it before each change of the field of {@code index}, or of the context's existence. */
   void trackField(ContextInstance instance, StoredIndex index) {
     changedValues.add(
@@ -79,15 +93,11 @@ final class IndexChanges {
     ContextClass contextClass = table.getCatalog().getContextClass(query.classId());
     StoredIndex index = findIndex(contextClass, query.fieldName());
     String text = index.model().normalizeText(query.text());
-    if (!index.isComplete(
-        transaction, IndexQuery.selectShard(text, transaction.getView().getShardLayout()))) {
-      throw new IllegalStateException(
-          "the index of "
-              + index.model().field()
-              + " is incomplete until the 'tenure deploy' that has added it succeeds");
-    }
+    requireComplete(index, text);
     updateEntries();
-    List<StoredIndex.Entry> entries = listVisibleEntries(index, text, query, isVisible);
+    List<StoredIndex.Entry> entries =
+        listEntries(
+            index, text, query.afterId(), query.limit(), entry -> isVisible.test(entry.classId()));
     List<String> ids =
         entries.stream()
             .filter(entry ->
@@ -101,32 +111,90 @@ final class IndexChanges {
     return new IndexQuery.Page(ids, entries.size() < query.limit() ? null : entries.getLast().id());
   }
 
-  private List<StoredIndex.Entry> listVisibleEntries(
-      StoredIndex index, String text, IndexQuery query, IntPredicate isVisible) {
-    List<StoredIndex.Entry> visible = new ArrayList<>();
-    String afterId = query.afterId();
-    for (int limit = query.limit(); ; limit = Math.max(limit, SKIPPED_ENTRIES_PER_READ)) {
-      List<StoredIndex.Entry> entries = index.listEntries(transaction, text, afterId, limit);
-      entries.stream()
-          .filter(entry -> isVisible.test(entry.classId()))
-          .limit(query.limit() - visible.size())
-          .forEach(visible::add);
-      if (entries.size() < limit || visible.size() == query.limit()) {
-        return visible;
+  /**
+   * Returns the first {@code limit} entries of {@code text} after that of {@code afterId} which
+   * {@code filter} accepts, among those of current classes. It reads them in pages, so that no
+   * single scan or fetch grows with their number.
+   */
+  private List<StoredIndex.Entry> listEntries(
+      StoredIndex index,
+      String text,
+      @Nullable String afterId,
+      int limit,
+      Predicate<StoredIndex.Entry> filter) {
+    List<StoredIndex.Entry> accepted = new ArrayList<>();
+    String previousId = afterId;
+    int readCount = 0;
+    for (int pageSize = Math.clamp(limit, 2, MAX_PAGE_ENTRIES); ; pageSize = MAX_PAGE_ENTRIES) {
+      List<StoredIndex.Entry> page = index.listEntries(transaction, text, previousId, pageSize);
+      for (StoredIndex.Entry entry : page) {
+        if (accepted.size() < limit && isCurrent(entry) && filter.test(entry)) {
+          accepted.add(entry);
+        }
       }
-      afterId = entries.getLast().id();
+      readCount += page.size();
+      if (readCount > Transaction.MAX_UNITS) {
+        throw table
+            .getScope()
+            .abort(
+                AbortReason.LIMIT_EXCEEDED,
+                "a look-up by %s reads more than %d matches; let a client read them in pages"
+                    .formatted(index.model().field(), Transaction.MAX_UNITS));
+      } else if (page.size() < pageSize || accepted.size() == limit) {
+        return accepted;
+      }
+      previousId = page.getLast().id();
     }
   }
 
+  /** Returns the first of the entries that {@link #listEntries} would, if any. */
+  StoredIndex.@Nullable Entry findEntry(
+      StoredIndex index, String text, Predicate<StoredIndex.Entry> filter) {
+    List<StoredIndex.Entry> entries = listEntries(index, text, null, 1, filter);
+    return entries.isEmpty() ? null : entries.getFirst();
+  }
+
+  String describeDuplicate(
+      StoredIndex index, String text, StoredIndex.Entry entry, ContextInstance instance) {
+    ContextKey other = new ContextKey(instance.getKey().getClassId(), entry.id());
+    return "%s is unique, but %s and %s have the value '%s'"
+        .formatted(
+            index.model().field(), table.getCatalog().describeContext(other), instance, text);
+  }
+
+  /** The entries of a dropped class count as absent from the switch on, until they are erased. */
+  private boolean isCurrent(StoredIndex.Entry entry) {
+    ContextClass contextClass = table.getCatalog().findContextClass(entry.classId());
+    return contextClass != null && contextClass.isConcrete();
+  }
+
+  private void requireComplete(StoredIndex index, String text) {
+    int shard = IndexQuery.selectShard(text, transaction.getView().getShardLayout());
+    if (!IndexStates.tryDeferMiss(transaction, shard) && !index.isComplete(transaction, shard)) {
+      throw table
+          .getScope()
+          .abort(
+              AbortReason.INCOMPLETE_INDEX,
+              "the index of "
+                  + index.model().field()
+                  + " is incomplete until 'tenure deploy' has built it");
+    }
+  }
+
+  /** An older client passes the name that a renamed field has kept as its stored name. */
   private static StoredIndex findIndex(ContextClass contextClass, String fieldName) {
     List<String> names =
         contextClass.indexes.stream().map(index -> index.model().field().getName()).toList();
-    if (!names.contains(fieldName)) {
-      throw new IllegalArgumentException(
-          "%s has no @Indexed field '%s'; it has %s"
-              .formatted(contextClass.model, fieldName, names));
+    if (names.contains(fieldName)) {
+      return contextClass.indexes.get(names.lastIndexOf(fieldName));
     }
-    return contextClass.indexes.get(names.lastIndexOf(fieldName));
+    return contextClass.indexes.stream()
+        .filter(index -> index.model().field().getId() == StoredNames.computeId(fieldName))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "%s has no @Indexed field '%s'; it has %s"
+                    .formatted(contextClass.model, fieldName, names)));
   }
 
   private void updateEntries() {
@@ -158,23 +226,16 @@ final class IndexChanges {
     if (value.text == null) {
       return;
     }
-    ContextKey context = value.instance.getKey();
-    for (StoredIndex.Entry entry : value.index.listEntries(transaction, value.text, null, 2)) {
-      if (!entry.id().equals(context.getId())) {
-        throw new DuplicateContextException(
-            "%s is unique, but %s and %s have the value '%s'"
-                .formatted(
-                    value.index.model().field(),
-                    table
-                        .getCatalog()
-                        .describeContext(new ContextKey(context.getClassId(), entry.id())),
-                    value.instance,
-                    value.text));
-      }
+    String id = value.instance.getKey().getId();
+    StoredIndex.Entry other = findEntry(value.index, value.text, entry -> !entry.id().equals(id));
+    requireComplete(value.index, value.text);
+    if (other != null) {
+      throw new DuplicateContextException(
+          describeDuplicate(value.index, value.text, other, value.instance));
     }
   }
 
-  private static @Nullable String readText(ContextInstance instance, StoredIndex index) {
+  static @Nullable String readText(ContextInstance instance, StoredIndex index) {
     Object value = instance.readExactValue(index.model().field());
     return value == null ? null : value.toString();
   }

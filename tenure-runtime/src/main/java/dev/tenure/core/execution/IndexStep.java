@@ -3,40 +3,65 @@ package dev.tenure.core.execution;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Message;
-import dev.tenure.core.transaction.ContextUnits;
-import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
-import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * A system event that builds an index which a deployment has added, or erases one that it has
- * removed. Each is idempotent.
+ * A system event that builds, verifies or erases indexes. Each is idempotent.
  *
- * @param indexes those of a {@link Kind#COMPLETE}
  * @param contexts those of an {@link Kind#ADD_ENTRIES}
+ * @param generation that of the {@link Kind#LIST_UNVERIFIED} that began the verification
+ * @param startKey where a {@link Kind#ERASE_STALE} continues
  */
-public record IndexStep(Kind kind, List<Build> indexes, List<ContextKey> contexts)
+@SuppressWarnings("ArrayRecordComponent")
+public record IndexStep(
+    Kind kind, List<Build> indexes, List<ContextKey> contexts, long generation, byte[] startKey)
     implements Message {
-  private static final int MAX_ERASED_UNITS = 2_000;
-
   /** What the step does. */
   public enum Kind {
     /** Returns the list of the {@link Build}s that are not complete. */
     LIST_INCOMPLETE,
-    /** Adds the contexts' entries to every index that a deployment has added. */
+    /**
+     * Adds the contexts' entries to the indexes, and returns a list of {@link Duplicate}s. An
+     * earlier release returns nothing, and rejects a duplicate.
+     */
     ADD_ENTRIES,
-    /** Marks indexes as complete, if they still have their epochs. */
+    /** Marks the indexes as complete, for an active version without {@link IndexStates}. */
     COMPLETE,
     /** Erases some units of former indexes on its shard, and returns whether there were any. */
-    ERASE_FORMER
+    ERASE_FORMER,
+    /** Returns the generation, and the list of the {@link Build}s that are not verified. */
+    LIST_UNVERIFIED,
+    /**
+     * Checks some entries of one index on its shard against their contexts, and erases the wrong
+     * ones. Returns the next start key, which is null at the end.
+     */
+    ERASE_STALE,
+    /** Like {@link #ERASE_FORMER}, for those of the indexes that are not complete. */
+    ERASE_INCOMPLETE,
+    /** Records the indexes as complete, although they have duplicates. */
+    RECORD_COMPLETE,
+    RECORD_VERIFIED;
+
+    /** Returns whether the kind needs {@link IndexStates#MIN_ACTIVE_VERSION}. */
+    boolean usesStates() {
+      return compareTo(ERASE_FORMER) > 0;
+    }
   }
 
-  /** One epoch of an index. */
+  /**
+   * The entries of one index.
+   *
+   * @param indexId the id that the index had in the version {@code epoch}
+   * @param epoch the number of the version from which every event has maintained the index, or 0
+   *     for the first
+   */
   public record Build(long indexId, int epoch) {
+    public static Build ofInitial(long indexId) {
+      return new Build(indexId, 0);
+    }
+
     public static Build readFrom(ByteReader reader) {
       return new Build(reader.readLong(), reader.readVarInt());
     }
@@ -46,15 +71,42 @@ public record IndexStep(Kind kind, List<Build> indexes, List<ContextKey> context
     }
   }
 
-  public static IndexStep of(Kind kind) {
-    return new IndexStep(kind, List.of(), List.of());
+  /** Two contexts with one value of a unique index. */
+  public record Duplicate(Build index, String description) {
+    public static Duplicate readFrom(ByteReader reader) {
+      return new Duplicate(Build.readFrom(reader), reader.readString());
+    }
+
+    void writeTo(ByteWriter writer) {
+      index.writeTo(writer);
+      writer.writeString(description);
+    }
+  }
+
+  public static IndexStep of(Kind kind, List<Build> indexes) {
+    return new IndexStep(kind, indexes, List.of(), 0, UnitKeys.MIN);
   }
 
   public static IndexStep readFrom(ByteReader reader) {
+    Kind kind = reader.readEnum(Kind.values());
     return new IndexStep(
-        reader.readEnum(Kind.values()),
+        kind,
         reader.readList(Build::readFrom),
-        reader.readList(ContextKey::readFrom));
+        reader.readList(ContextKey::readFrom),
+        kind.usesStates() ? reader.readLong() : 0,
+        kind.usesStates() ? reader.readBytes() : UnitKeys.MIN);
+  }
+
+  public IndexStep withContexts(List<ContextKey> newContexts) {
+    return new IndexStep(kind, indexes, newContexts, generation, startKey);
+  }
+
+  public IndexStep withGeneration(long newGeneration) {
+    return new IndexStep(kind, indexes, contexts, newGeneration, startKey);
+  }
+
+  public IndexStep withStartKey(byte[] newStartKey) {
+    return new IndexStep(kind, indexes, contexts, generation, newStartKey);
   }
 
   @Override
@@ -63,94 +115,12 @@ public record IndexStep(Kind kind, List<Build> indexes, List<ContextKey> context
         .writeEnum(kind)
         .writeList(indexes, Build::writeTo)
         .writeList(contexts, ContextKey::writeTo);
+    if (kind.usesStates()) {
+      writer.writeLong(generation).writeBytes(startKey);
+    }
   }
 
   byte[] performStep(ContextTable table) {
-    Transaction transaction = table.getTransaction();
-    List<StoredIndex> current = table.getCatalog().listIndexes();
-    ByteWriter result = new ByteWriter();
-    switch (kind) {
-      case LIST_INCOMPLETE ->
-          result.writeList(
-              current.stream()
-                  .filter(index -> !isComplete(index, transaction))
-                  .map(IndexStep::describeBuild)
-                  .toList(),
-              Build::writeTo);
-      case ADD_ENTRIES -> addEntries(table);
-      case COMPLETE ->
-          current.stream()
-              .filter(index -> indexes.contains(describeBuild(index)))
-              .forEach(index -> markComplete(index, transaction));
-      case ERASE_FORMER -> result.writeBoolean(eraseFormerUnits(current, transaction));
-    }
-    return result.toByteArray();
-  }
-
-  private static Build describeBuild(StoredIndex index) {
-    return new Build(index.model().id(), index.epoch());
-  }
-
-  private static List<Integer> listHashShards(Transaction transaction) {
-    return IntStream.range(0, transaction.getView().getShardLayout().hashShardCount())
-        .boxed()
-        .toList();
-  }
-
-  private static boolean isComplete(StoredIndex index, Transaction transaction) {
-    List<Boolean> marks = new ArrayList<>();
-    transaction.forEachBatchingMisses(
-        listHashShards(transaction), shard -> marks.add(index.isComplete(transaction, shard)));
-    return !marks.contains(false);
-  }
-
-  private static void markComplete(StoredIndex index, Transaction transaction) {
-    for (int shard : listHashShards(transaction)) {
-      StoredIndex.openShard(transaction, shard).writeUnit(index.createPrefix(), new byte[] {1});
-    }
-  }
-
-  private void addEntries(ContextTable table) {
-    table
-        .getTransaction()
-        .forEachBatchingMisses(
-            contexts,
-            context -> {
-              ContextUnits units = table.getTransaction().openContext(context);
-              units.claimHeader();
-              ContextClass contextClass =
-                  units.isResident()
-                      ? table.getCatalog().findContextClass(units.peekHeader().classId())
-                      : null;
-              for (StoredIndex index :
-                  contextClass == null ? List.<StoredIndex>of() : contextClass.indexes) {
-                if (index.epoch() != 0) {
-                  ContextInstance instance = table.getInstance(context);
-                  instance.status = OwnershipCheck.Status.OWNED;
-                  table.getIndexChanges().trackNewField(instance, index);
-                }
-              }
-            });
-    table.finishIndexChanges();
-  }
-
-  private static boolean eraseFormerUnits(List<StoredIndex> current, Transaction transaction) {
-    ContextUnits units =
-        StoredIndex.openShard(transaction, transaction.getView().getCoordinatorShard());
-    List<byte[]> prefixes =
-        new ArrayList<>(current.stream().map(StoredIndex::createPrefix).toList());
-    prefixes.sort(UnitKeys::compare);
-    prefixes.add(UnitKeys.END);
-    byte[] from = UnitKeys.ENTRIES;
-    for (byte[] prefix : prefixes) {
-      List<Unit> former =
-          units.scanUnits(from, prefix, /* isDescending= */ false, MAX_ERASED_UNITS);
-      if (!former.isEmpty()) {
-        former.forEach(unit -> units.deleteUnit(unit.key()));
-        return true;
-      }
-      from = UnitKeys.getPrefixEnd(prefix);
-    }
-    return false;
+    return new IndexMaintenance(table, this).performStep();
   }
 }

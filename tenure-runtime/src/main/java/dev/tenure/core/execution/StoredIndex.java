@@ -3,46 +3,67 @@ package dev.tenure.core.execution;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.Wtf8;
+import dev.tenure.core.execution.IndexStep.Build;
 import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.Digests;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The units of one index in {@link SystemContexts#INDEXES}. An entry's key has the index, the
  * epoch, a digest of the value and the context's id. It is on the hash shard of the value.
  *
- * @param epoch the number of the version from which every event has maintained the index, or 0 if
- *     all have. An index with an epoch is complete once each shard has a unit at its {@link
- *     #createPrefix}
+ * @param isInitial whether every event since the founding of the cluster has maintained the index
  */
-record StoredIndex(IndexModel model, int epoch) {
+record StoredIndex(IndexModel model, Build build, boolean isInitial) {
   private static final byte[] KIND = UnitKeys.createEntryPrefix(1);
   private static final int DIGEST_BYTES = 16;
 
   /** The context {@code id}, whose concrete class is {@code classId}, has the value. */
-  record Entry(String id, int classId) {}
+  record Entry(String id, int classId) {
+    static Entry decode(Unit unit) {
+      ByteReader reader = new ByteReader(unit.value());
+      int classId = reader.readInt();
+      return new Entry(reader.readString(), classId);
+    }
+  }
 
   static ContextUnits openShard(Transaction transaction, int shard) {
     return transaction.openSystemContext(shard, SystemContexts.INDEXES);
   }
 
-  static byte[] createPrefix(long indexId, int epoch) {
-    return new ByteWriter().writeRaw(KIND).writeLong(indexId).writeInt(epoch).toByteArray();
+  static StoredIndex of(IndexModel model, VersionHistory history) {
+    Build build = history.getIndexBuild(model.id());
+    return new StoredIndex(model, build, history.indexBuilds() != null && build.epoch() == 0);
   }
 
+  /** Below {@link IndexStates#MIN_ACTIVE_VERSION}, a unit at this key marks the index complete. */
   byte[] createPrefix() {
-    return createPrefix(model.id(), epoch);
+    return new ByteWriter()
+        .writeRaw(KIND)
+        .writeLong(build.indexId())
+        .writeInt(build.epoch())
+        .toByteArray();
   }
 
   boolean isComplete(Transaction transaction, int shard) {
-    return epoch == 0 || openShard(transaction, shard).isUnitPresent(createPrefix());
+    return isComplete(
+        IndexStates.readAtShard(transaction, shard), openShard(transaction, shard)::isUnitPresent);
+  }
+
+  /** Decides by the {@code states} and the units of one shard. */
+  boolean isComplete(IndexStates states, Predicate<byte[]> isUnitPresent) {
+    return states.hasBuild(build)
+        || (!states.wasRecovered()
+            && (build.epoch() == 0 ? isInitial : isUnitPresent.test(createPrefix())));
   }
 
   void addEntry(Transaction transaction, String text, Entry entry) {
@@ -68,11 +89,7 @@ record StoredIndex(IndexModel model, int epoch) {
       return List.of();
     }
     return units.scanUnits(from, to, /* isDescending= */ false, limit).stream()
-        .map(unit -> {
-          ByteReader reader = new ByteReader(unit.value());
-          int classId = reader.readInt();
-          return new Entry(reader.readString(), classId);
-        })
+        .map(Entry::decode)
         .toList();
   }
 
@@ -81,7 +98,7 @@ record StoredIndex(IndexModel model, int epoch) {
         transaction, IndexQuery.selectShard(text, transaction.getView().getShardLayout()));
   }
 
-  private byte[] createKey(String text, String id) {
+  byte[] createKey(String text, String id) {
     return new ByteWriter()
         .writeRaw(createPrefix())
         .writeRaw(Arrays.copyOf(Digests.digestValue(Wtf8.encode(text)), DIGEST_BYTES))

@@ -2,12 +2,13 @@ package dev.tenure.core.execution;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.execution.IndexStep.Build;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param classesWithLostIdentity the stored names of the compared classes of which one object can
  *     be stored as copies; null if an earlier release stored this version, and no event has needed
  *     them yet
- * @param indexEpochs by index id, the version since which each index that a deployment has added is
- *     maintained
+ * @param indexBuilds by index id, where the entries of each index that a deployment has added or
+ *     moved are stored; null if a release that ignored {@code @Indexed} stored this version
  */
 public record VersionHistory(
     List<FormerCall> formerCalls,
@@ -29,12 +30,15 @@ public record VersionHistory(
     RegionalRules rules,
     List<Purge> purges,
     @Nullable Set<String> classesWithLostIdentity,
-    Map<Long, Integer> indexEpochs) {
+    @Nullable Map<Long, Build> indexBuilds) {
   public static final VersionHistory EMPTY =
       new VersionHistory(List.of(), List.of(), RegionalRules.NONE, List.of(), Set.of(), Map.of());
 
-  /** Format 3 adds {@code classesWithLostIdentity}, and format 4 {@code indexEpochs}. */
-  private static final int FORMAT_VERSION = 4;
+  /**
+   * Format 3 adds {@code classesWithLostIdentity}, format 4 the epochs of {@code indexBuilds}, and
+   * format 5 their ids. A history is stored in the oldest of these that can express it.
+   */
+  private static final int FORMAT_VERSION = 5;
 
   /**
    * A shard at a version up to {@code lastVersionNumber} can still store the state of {@code drop}.
@@ -61,23 +65,35 @@ public record VersionHistory(
         formatVersion >= 3 && reader.readBoolean()
             ? Set.copyOf(reader.readList(ByteReader::readString))
             : null,
-        formatVersion >= 4
-            ? reader.readList(_ -> Map.entry(reader.readLong(), reader.readVarInt())).stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))
-            : Map.of());
+        formatVersion >= 4 ? readIndexBuilds(reader, formatVersion) : null);
+  }
+
+  private static Map<Long, Build> readIndexBuilds(ByteReader reader, int formatVersion) {
+    Map<Long, Build> builds = new HashMap<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      long id = reader.readLong();
+      builds.put(
+          id, formatVersion >= 5 ? Build.readFrom(reader) : new Build(id, reader.readVarInt()));
+    }
+    return builds;
+  }
+
+  public Build getIndexBuild(long indexId) {
+    Build initial = Build.ofInitial(indexId);
+    return indexBuilds == null ? initial : indexBuilds.getOrDefault(indexId, initial);
   }
 
   public VersionHistory withRules(RegionalRules newRules) {
     return new VersionHistory(
-        formerCalls, drops, newRules, purges, classesWithLostIdentity, indexEpochs);
+        formerCalls, drops, newRules, purges, classesWithLostIdentity, indexBuilds);
   }
 
   public VersionHistory withLostIdentity(@Nullable Set<String> classNames) {
-    return new VersionHistory(formerCalls, drops, rules, purges, classNames, indexEpochs);
+    return new VersionHistory(formerCalls, drops, rules, purges, classNames, indexBuilds);
   }
 
-  public VersionHistory withIndexEpochs(Map<Long, Integer> epochs) {
-    return new VersionHistory(formerCalls, drops, rules, purges, classesWithLostIdentity, epochs);
+  public VersionHistory withIndexBuilds(@Nullable Map<Long, Build> builds) {
+    return new VersionHistory(formerCalls, drops, rules, purges, classesWithLostIdentity, builds);
   }
 
   /**
@@ -92,13 +108,14 @@ public record VersionHistory(
                 pendingDrops.stream().map(drop -> new Purge(drop, versionNumber)))
             .toList();
     return new VersionHistory(
-        formerCalls, drops, rules, mergedPurges, classesWithLostIdentity, indexEpochs);
+        formerCalls, drops, rules, mergedPurges, classesWithLostIdentity, indexBuilds);
   }
 
   public byte[] encode() {
+    int formatVersion = selectFormatVersion();
     ByteWriter writer =
         new ByteWriter()
-            .writeByte(FORMAT_VERSION)
+            .writeByte(formatVersion)
             .writeList(formerCalls, FormerCall::writeTo)
             .writeList(drops, Drop::writeTo);
     rules.writeTo(writer);
@@ -107,10 +124,28 @@ public record VersionHistory(
       writer.writeList(
           new TreeSet<>(classesWithLostIdentity), (name, output) -> output.writeString(name));
     }
-    return writer
-        .writeList(
-            new TreeMap<>(indexEpochs).entrySet(),
-            (epoch, output) -> output.writeLong(epoch.getKey()).writeVarInt(epoch.getValue()))
-        .toByteArray();
+    if (indexBuilds != null) {
+      writer.writeList(
+          new TreeMap<>(indexBuilds).entrySet(),
+          (entry, output) -> {
+            output.writeLong(entry.getKey());
+            if (formatVersion >= 5) {
+              entry.getValue().writeTo(output);
+            } else {
+              output.writeVarInt(entry.getValue().epoch());
+            }
+          });
+    }
+    return writer.toByteArray();
+  }
+
+  private int selectFormatVersion() {
+    if (indexBuilds == null) {
+      return 3;
+    }
+    return indexBuilds.entrySet().stream()
+            .allMatch(entry -> entry.getKey() == entry.getValue().indexId())
+        ? 4
+        : 5;
   }
 }

@@ -11,5 +11,7 @@ public enum AbortReason {
   /** The run exceeded another limit, which {@link RunScope#getAbortMessage} names. */
   LIMIT_EXCEEDED,
   /** The node cannot run the event, whose code is not at fault. A follow-up is retried. */
-  NODE_FAILURE
+  NODE_FAILURE,
+  /** The run needs an index that is not built. The event is refused, and a follow-up is retried. */
+  INCOMPLETE_INDEX
 }

@@ -27,7 +27,11 @@ final class ClusterOption {
    * Connects for events, with the admin token if there is one, since client.token may be revoked.
    */
   Connection openConnection() throws IOException {
-    ClusterDescriptor descriptor = readDescriptor();
+    return openConnection(descriptorFile);
+  }
+
+  static Connection openConnection(Path descriptorFile) throws IOException {
+    ClusterDescriptor descriptor = ClusterDescriptor.read(descriptorFile);
     Credentials credentials =
         Credentials.loadPreferring(descriptor.credentialsDirectory(), Role.ADMIN, Role.CLIENT);
     return Connection.open(descriptor, credentials, descriptorFile.toString());

@@ -1,9 +1,7 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.client.Connection;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Confirmations;
-import dev.tenure.server.data.IndexBuilder;
 import dev.tenure.server.http.JacksonAnnotations;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
@@ -56,23 +54,13 @@ final class DeployCommand implements Callable<Integer> {
       System.out.printf(
           "The cluster runs application %s.%n",
           Deployments.deployBundle(session, bundle, new Confirmations(droppedNames, reusedNames)));
-      updateIndexes(session);
+      long duplicateCount =
+          IndexUpdate.updateIndexes(
+              cluster.descriptorFile, session, session.awaitMap().activeVersion());
+      if (duplicateCount > 0) {
+        throw new IOException(IndexUpdate.describeDuplicates(duplicateCount));
+      }
     }
     return ExitCode.OK;
-  }
-
-  private void updateIndexes(AdminSession session) throws IOException {
-    Connection client = cluster.openConnection();
-    try {
-      new IndexBuilder(new SessionConnection(session), client)
-          .updateIndexes(new CountReporter()::reportCount);
-    } catch (IOException e) {
-      throw new IOException(
-          e.getMessage()
-              + "\nA new index may be incomplete. Deploying the same jar again builds it.",
-          e);
-    } finally {
-      client.close();
-    }
   }
 }

@@ -143,7 +143,7 @@ final class RecoverCommand implements Callable<Integer> {
     }
     new RecoveryClient(
             new SessionConnection(session),
-            status.map().shardLayout(),
+            status.map(),
             new SecureRandom().nextLong(),
             (damage, contexts, id, omittedCount) ->
                 damage
@@ -152,6 +152,7 @@ final class RecoverCommand implements Callable<Integer> {
         .reconcileShards();
     Deployments.loadStoredVersion(session);
     System.out.println("Every recovered shard is reconciled with the others, and serves.");
+    IndexUpdate.repairIndexes(cluster.descriptorFile, session, status.map().activeVersion());
   }
 
   /** Names the shards without a leader, including the metadata group, but not {@code excluded}. */

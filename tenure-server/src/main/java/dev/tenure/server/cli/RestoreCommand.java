@@ -65,6 +65,7 @@ final class RestoreCommand implements Callable<Integer> {
               .restoreBackup(map, marker);
       printTokenAdvice(tokens, marker);
       Deployments.loadStoredVersion(session);
+      IndexUpdate.verifyIndexes(descriptorFile, session, map.activeVersion());
     }
     System.out.printf(
         "Restored %d shards in %.1f s.%n",

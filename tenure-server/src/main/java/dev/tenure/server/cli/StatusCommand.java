@@ -1,6 +1,8 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.execution.IndexStates;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
@@ -62,7 +64,7 @@ final class StatusCommand implements Callable<Integer> {
         heading,
         formatNodes(status.nodes()),
         formatShards(status.shards()),
-        formatUpgrade(status) + formatBacklogs(status) + summary);
+        formatUpgrade(status) + formatIndexes(status) + formatBacklogs(status) + summary);
   }
 
   private static String formatUpgrade(StatusDocument status) {
@@ -74,6 +76,15 @@ final class StatusCommand implements Callable<Integer> {
         ? ""
         : "%d of %d nodes are upgraded; 'tenure upgrade finalize' ends the upgrade once all are.%n"
             .formatted(upgradedCount, status.nodes().size());
+  }
+
+  /** After the finalization, these are among the problems. */
+  private static String formatIndexes(StatusDocument status) {
+    long count = status.gauges().getOrDefault(DeploymentService.UNFINISHED_INDEXES_GAUGE, 0L);
+    return count == 0 || status.activeVersion() >= IndexStates.MIN_ACTIVE_VERSION
+        ? ""
+        : "Incomplete indexes: %d; 'tenure deploy' or 'tenure upgrade finalize' builds them.%n"
+            .formatted(count);
   }
 
   private static String formatBacklogs(StatusDocument status) {

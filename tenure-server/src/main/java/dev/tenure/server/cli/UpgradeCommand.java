@@ -36,6 +36,7 @@ final class UpgradeCommand {
     try (AdminSession session = cluster.openAdminSession()) {
       new RollingUpgrade(new ClusterOperator(session)).finalizeUpgrade(waitOption.getTimeout());
       System.out.println("The active version is " + ClusterVersion.LATEST + ".");
+      IndexUpdate.verifyIndexes(cluster.descriptorFile, session, ClusterVersion.LATEST);
     }
   }
 }

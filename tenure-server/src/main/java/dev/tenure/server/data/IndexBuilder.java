@@ -7,7 +7,10 @@ import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.execution.IndexStates;
 import dev.tenure.core.execution.IndexStep;
+import dev.tenure.core.execution.IndexStep.Build;
+import dev.tenure.core.execution.IndexStep.Duplicate;
 import dev.tenure.core.execution.IndexStep.Kind;
 import dev.tenure.core.listing.ContextFilter;
 import dev.tenure.core.listing.ScanPosition;
@@ -17,15 +20,20 @@ import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.unit.ContextKey;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the indexes up to date with a deployment, in the calling thread. Events maintain a new
- * index from the switch on, so one pass over the contexts that exist then completes it.
+ * Builds and verifies indexes, in the calling thread. Events maintain an index from the switch to
+ * its version on, so one pass over its entries and one over the contexts make it exact.
  */
 public final class IndexBuilder {
   /** The entries of one step may lie on as many shards. */
@@ -34,53 +42,133 @@ public final class IndexBuilder {
   private static final int MAX_FAILURE_COUNT = 8;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** The result of an admin command has only the text of a refusal. */
+  private static final String STORAGE_FULL_PREFIX = "storage full";
+
   private final ClusterConnection admin;
   private final Connection client;
   private final int shardCount;
+  private final boolean hasStates;
+  private final LongConsumer progressListener;
+  private final Consumer<String> duplicateListener;
+  private final Set<Build> buildsWithDuplicates = new HashSet<>();
   private long contextCount;
+  private long duplicateCount;
 
-  public IndexBuilder(ClusterConnection admin, Connection client) {
-    this.admin = admin;
-    this.client = client;
-    this.shardCount = client.getShardLayout().hashShardCount();
+  /** A shard has refused a step for its storage limit. */
+  private static final class StorageFullException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    StorageFullException(String reason) {
+      super(reason);
+    }
   }
 
   /**
-   * Builds the incomplete indexes, and erases the former ones.
+   * Creates a builder for one update.
    *
-   * @param listener receives the count of the contexts so far, after each round
-   * @throws IOException if two contexts have a unique value, or a shard keeps failing
+   * @param progressListener receives the count of the contexts so far, after each round
+   * @param duplicateListener receives a line for each further context with a unique value
    */
-  public void updateIndexes(LongConsumer listener) throws IOException {
-    List<IndexStep.Build> builds =
-        new ByteReader(
-                runSteps(Map.of(0, IndexStep.of(Kind.LIST_INCOMPLETE))).firstEntry().getValue())
-            .readList(IndexStep.Build::readFrom);
+  public IndexBuilder(
+      ClusterConnection admin,
+      Connection client,
+      int activeVersion,
+      LongConsumer progressListener,
+      Consumer<String> duplicateListener) {
+    this.admin = admin;
+    this.client = client;
+    this.shardCount = client.getShardLayout().hashShardCount();
+    this.hasStates = activeVersion >= IndexStates.MIN_ACTIVE_VERSION;
+    this.progressListener = progressListener;
+    this.duplicateListener = duplicateListener;
+  }
+
+  /**
+   * Erases the former indexes, builds the others, and returns the number of duplicates. An index
+   * with duplicates serves, so that events can correct them.
+   *
+   * @throws IOException if a shard keeps failing, or the entries exceed a node's storage limit
+   */
+  public long updateIndexes() throws IOException {
+    eraseUnits(IndexStep.of(Kind.ERASE_FORMER, List.of()));
+    ByteReader listing =
+        runStep(IndexStep.of(hasStates ? Kind.LIST_UNVERIFIED : Kind.LIST_INCOMPLETE, List.of()));
+    long generation = hasStates ? listing.readLong() : 0;
+    List<Build> builds = listing.readList(Build::readFrom);
+    if (builds.isEmpty()) {
+      return 0;
+    } else if (!hasStates) {
+      addEntries(builds);
+      runStep(IndexStep.of(Kind.COMPLETE, builds));
+      return duplicateCount;
+    }
+    try {
+      verifyIndexes(builds, generation);
+    } catch (StorageFullException e) {
+      eraseUnits(IndexStep.of(Kind.ERASE_INCOMPLETE, builds));
+      throw new IOException(
+          e.getMessage()
+              + "\nThe entries of the incomplete indexes are erased, which frees their storage. Make room for them, or deploy without their @Indexed.",
+          e);
+    }
+    return duplicateCount;
+  }
+
+  private void verifyIndexes(List<Build> builds, long generation) throws IOException {
+    for (Build build : builds) {
+      eraseStaleEntries(build);
+    }
+    addEntries(builds);
+    List<Build> verifiedBuilds =
+        builds.stream().filter(build -> !buildsWithDuplicates.contains(build)).toList();
+    runStep(IndexStep.of(Kind.RECORD_VERIFIED, verifiedBuilds).withGeneration(generation));
+    if (!buildsWithDuplicates.isEmpty()) {
+      runStep(
+          IndexStep.of(Kind.RECORD_COMPLETE, List.copyOf(buildsWithDuplicates))
+              .withGeneration(generation));
+    }
+  }
+
+  private void eraseUnits(IndexStep erasure) throws IOException {
+    repeatOnEachShard(erasure, result -> result.readBoolean() ? erasure : null);
+  }
+
+  private void eraseStaleEntries(Build build) throws IOException {
+    IndexStep first = IndexStep.of(Kind.ERASE_STALE, List.of(build));
+    repeatOnEachShard(
+        first,
+        result -> {
+          byte[] nextKey = result.readNullableBytes();
+          return nextKey == null ? null : first.withStartKey(nextKey);
+        });
+  }
+
+  /** Runs {@code first}, and then the step that each result yields, until that is null. */
+  private void repeatOnEachShard(
+      IndexStep first, Function<ByteReader, @Nullable IndexStep> findNextStep) throws IOException {
+    Map<Integer, IndexStep> steps = new TreeMap<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      steps.put(shard, first);
+    }
+    while (!steps.isEmpty()) {
+      runSteps(steps)
+          .forEach((shard, result) ->
+              steps.compute(shard, (_, _) -> findNextStep.apply(new ByteReader(result))));
+    }
+  }
+
+  private void addEntries(List<Build> builds) throws IOException {
     for (int rootId :
         builds.stream()
             .mapToInt(build -> IndexModel.getRootId(build.indexId()))
             .distinct()
             .toArray()) {
-      addEntries(rootId, listener);
-    }
-    if (!builds.isEmpty()) {
-      runSteps(Map.of(0, new IndexStep(Kind.COMPLETE, builds, List.of())));
-    }
-    Map<Integer, IndexStep> erasures = new TreeMap<>();
-    for (int shard = 0; shard < shardCount; shard++) {
-      erasures.put(shard, IndexStep.of(Kind.ERASE_FORMER));
-    }
-    while (!erasures.isEmpty()) {
-      runSteps(erasures)
-          .forEach((shard, result) -> {
-            if (!new ByteReader(result).readBoolean()) {
-              erasures.remove(shard);
-            }
-          });
+      addEntriesOfClass(rootId, IndexStep.of(Kind.ADD_ENTRIES, builds));
     }
   }
 
-  private void addEntries(int rootId, LongConsumer listener) throws IOException {
+  private void addEntriesOfClass(int rootId, IndexStep step) throws IOException {
     ContextLister lister =
         ContextLister.of(client, new ContextFilter(rootId, rootId, /* isUnownedOnly= */ false));
     Map<Integer, ScanPosition> positions = new TreeMap<>();
@@ -100,12 +188,26 @@ public final class IndexBuilder {
         positions.compute(position.getKey(), (_, _) -> listed.next());
         List<ContextKey> contexts =
             listed.ids().stream().map(id -> new ContextKey(rootId, id)).toList();
-        steps.put(position.getKey(), new IndexStep(Kind.ADD_ENTRIES, List.of(), contexts));
+        steps.put(position.getKey(), step.withContexts(contexts));
         contextCount += contexts.size();
       }
-      runSteps(steps);
-      listener.accept(contextCount);
+      runSteps(steps).values().forEach(this::reportDuplicates);
+      progressListener.accept(contextCount);
     }
+  }
+
+  private void reportDuplicates(byte[] result) {
+    if (result.length > 0) {
+      for (Duplicate duplicate : new ByteReader(result).readList(Duplicate::readFrom)) {
+        buildsWithDuplicates.add(duplicate.index());
+        duplicateCount++;
+        duplicateListener.accept(duplicate.description());
+      }
+    }
+  }
+
+  private ByteReader runStep(IndexStep step) throws IOException {
+    return new ByteReader(runSteps(Map.of(0, step)).firstEntry().getValue());
   }
 
   /** Runs each step on its shard until it commits, and returns the results by shard. */
@@ -123,6 +225,9 @@ public final class IndexBuilder {
           commands.remove(reply.getKey());
         } else {
           failure = reply.getValue().getText();
+          if (failure.startsWith(STORAGE_FULL_PREFIX)) {
+            throw new StorageFullException(failure);
+          }
         }
       }
       if (failure == null) {

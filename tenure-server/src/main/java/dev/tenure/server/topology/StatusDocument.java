@@ -1,8 +1,10 @@
 package dev.tenure.server.topology;
 
+import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.deployment.EdgeOrderService;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.LatencyHistogram;
+import dev.tenure.core.execution.IndexStates;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
@@ -88,6 +90,7 @@ public record StatusDocument(
                 findFullNodes(status),
                 findFullBacklogs(status),
                 findOwnershipCycles(status),
+                findUnfinishedIndexes(status),
                 findExpiringCertificates(status))
             .flatMap(problems -> problems)
             .toList(),
@@ -139,6 +142,17 @@ public record StatusDocument(
                 + node.address()
                 + ": data from before the upgrade has an ownership cycle, or an edge that could not be checked; search its log for 'Cannot order an ownership edge'")
         .sorted();
+  }
+
+  /** An upgrade must be able to reach its finalization, which repairs the indexes. */
+  private static Stream<String> findUnfinishedIndexes(ClusterStatus status) {
+    long count = status.sumGauges().getOrDefault(DeploymentService.UNFINISHED_INDEXES_GAUGE, 0L);
+    return count == 0 || status.map().activeVersion() < IndexStates.MIN_ACTIVE_VERSION
+        ? Stream.of()
+        : Stream.of(
+            "indexes that are incomplete or unverified, or have duplicates: "
+                + count
+                + "; unless a command is building them, run 'tenure deploy' with the current jar");
   }
 
   private static Stream<String> findExpiringCertificates(ClusterStatus status) {
