@@ -18,4 +18,4 @@ No command knew that each replica stores the application.
 
 **Cost.** `deploy` and `add-shards` first read every node's status. Nothing changes below the limit.
 
-**Tests.** `FullClusterDeploymentTest`.
+**Tests.** `FullClusterDeploymentTest`, `ApplicationStorageTest`.

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -30,11 +31,18 @@ final class SmallCluster implements AutoCloseable {
   final TenureClient client;
 
   SmallCluster(Path directory) throws IOException {
-    Path jar = TestApplication.writeJar(directory, List.of(Depot.class.getNestMembers()));
+    this(directory, Depot.class, UnaryOperator.identity());
+  }
+
+  /** Runs {@code contextClass} instead, with the settings that {@code change} returns. */
+  SmallCluster(Path directory, Class<?> contextClass, UnaryOperator<LaunchSettings> change)
+      throws IOException {
+    Path jar = TestApplication.writeJar(directory, List.of(contextClass.getNestMembers()));
     processes =
         LocalCluster.start(
             directory,
-            LaunchSettings.of(3, jar)
+            change
+                .apply(LaunchSettings.of(3, jar))
                 .withNodeOption("--balancer", "false")
                 .withJvmOption("-Xmx160m")
                 .withJvmOption("-XX:TieredStopAtLevel=1"));

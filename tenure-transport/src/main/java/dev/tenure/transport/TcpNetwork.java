@@ -203,6 +203,11 @@ public final class TcpNetwork implements Network {
   }
 
   @Override
+  public long getNodeBacklogBytes() {
+    return nodeBacklogBytes + localBacklogBytes;
+  }
+
+  @Override
   public long getClientBacklogBytes() {
     return clientBacklog.getTotalBytes();
   }

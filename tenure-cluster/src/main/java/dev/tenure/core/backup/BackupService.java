@@ -7,6 +7,8 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.ProcessResources;
+import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.replication.Replica;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.replication.StateMachine;
@@ -38,6 +40,7 @@ public final class BackupService {
 
   private final Environment environment;
   private final Supplier<ShardLayout> layouts;
+  private final ProcessTally backlogUsage;
   private final Map<Integer, Term> termsByShard = new HashMap<>();
 
   private interface Handler {
@@ -53,6 +56,8 @@ public final class BackupService {
   public BackupService(Environment environment, Supplier<ShardLayout> layouts) {
     this.environment = environment;
     this.layouts = layouts;
+    this.backlogUsage = environment.process().createTally(ProcessResources.MemoryUse.BACKUPS);
+    environment.counters().registerGauge("backup.backlog_bytes", backlogUsage::getLocalBytes);
     environment
         .counters()
         .registerGauge(
@@ -165,7 +170,8 @@ public final class BackupService {
       this.replica = replica;
       this.log = store.getLog();
       this.recovery = new RecoveryTarget(log, shard, layouts, number);
-      this.source = new BackupSource(environment, store, replica, recovery.isFenced());
+      this.source =
+          new BackupSource(environment, store, replica, backlogUsage, recovery.isFenced());
       this.target = new RestoreTarget(log);
     }
 

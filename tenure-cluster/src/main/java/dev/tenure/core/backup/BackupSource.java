@@ -5,9 +5,11 @@ import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.commit.Stage;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.StorageMeter;
 import dev.tenure.core.unit.ShardLayout;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ final class BackupSource {
   private final ReplicatedStore store;
   private final ShardLog log;
   private final PausableReplica replica;
+  private final ProcessTally backlogUsage;
   private final boolean isRecovering;
   private long committedCount;
   private @Nullable BackupStream stream;
@@ -58,7 +61,9 @@ final class BackupSource {
       Environment environment,
       ReplicatedStore store,
       PausableReplica replica,
+      ProcessTally backlogUsage,
       boolean isRecovering) {
+    this.backlogUsage = backlogUsage;
     this.isRecovering = isRecovering;
     this.environment = environment;
     this.store = store;
@@ -68,10 +73,20 @@ final class BackupSource {
 
   void onEntryCommitted(ByteReader entry) {
     committedCount++;
-    if (stream != null && !stream.offerEntry(entry)) {
+    if (stream != null && !stream.offerEntry(entry, getMaxBacklogBytes())) {
       environment.counters().increment("backup.backlog_overflows");
-      closeStream("the backup lags by more than " + BackupStream.MAX_BACKLOG_BYTES + " bytes");
+      closeStream(
+          "the backup lags behind one node's shards by more than "
+              + getMaxBacklogBytes()
+              + " bytes");
     }
+  }
+
+  /** Returns the limit of all the node's streams together. It shrinks as the replicas grow. */
+  private long getMaxBacklogBytes() {
+    StorageMeter storage = store.getStore().getMeter();
+    long limitBytes = storage.getLimitBytes();
+    return limitBytes / 8 + Math.max(0, limitBytes - storage.getUsedBytes()) / 2;
   }
 
   Message handleOpen(ByteReader arguments) {
@@ -88,7 +103,7 @@ final class BackupSource {
     }
     closeStream("the stream was reopened");
     environment.counters().increment("backup.opened_streams");
-    stream = new BackupStream(store.openSnapshot(), committedCount);
+    stream = new BackupStream(store.openSnapshot(), committedCount, backlogUsage);
     log.setBackupOpen(true);
     backupId = requestedId;
     streamId = environment.random().nextLong();
@@ -137,6 +152,9 @@ final class BackupSource {
   }
 
   void closeStream(String reason) {
+    if (stream != null) {
+      stream.close();
+    }
     stream = null;
     log.setBackupOpen(false);
     closeReason = reason;

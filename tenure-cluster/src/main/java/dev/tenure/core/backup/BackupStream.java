@@ -1,6 +1,7 @@
 package dev.tenure.core.backup;
 
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.replication.SnapshotCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * chunk. A <em>position</em> is a count of the entries of the leader's term.
  */
 final class BackupStream {
-  static final long MAX_BACKLOG_BYTES = 32 << 20;
+  /** An array's header, and its slot in the queue. */
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
 
   /** A page of this size takes no further batch. With the largest batch, it fits in a message. */
   static final int FULL_PAGE_BYTES = 768 << 10;
@@ -25,21 +27,24 @@ final class BackupStream {
   private static final int MAX_PAGE_CHUNKS = 2;
 
   private final ArrayDeque<byte[]> backlog = new ArrayDeque<>();
+  private final ProcessTally backlogUsage;
   private @Nullable SnapshotCursor cursor;
   private long backlogBytes;
   private long position;
 
-  BackupStream(SnapshotCursor cursor, long position) {
+  /** {@code backlogUsage} sums the backlogs of the node's streams. */
+  BackupStream(SnapshotCursor cursor, long position, ProcessTally backlogUsage) {
+    this.backlogUsage = backlogUsage;
     this.cursor = cursor;
     this.position = position;
   }
 
-  /** Queues a committed entry, or returns false if the backlog is full. */
-  boolean offerEntry(ByteReader entry) {
-    if (backlogBytes + entry.getRemaining() > MAX_BACKLOG_BYTES) {
+  /** Queues a committed entry, or returns false if the node's backlogs have {@code maxBytes}. */
+  boolean offerEntry(ByteReader entry, long maxBytes) {
+    if (backlogUsage.getTotalBytes() >= maxBytes) {
       return false;
     }
-    backlogBytes += entry.getRemaining();
+    addBacklogBytes((long) entry.getRemaining() + ENTRY_OVERHEAD_BYTES);
     int start = entry.getPosition();
     return backlog.add(Arrays.copyOfRange(entry.getBuffer(), start, start + entry.getRemaining()));
   }
@@ -52,7 +57,7 @@ final class BackupStream {
         position++) {
       byte[] entry = backlog.remove();
       batches.add(entry);
-      backlogBytes -= entry.length;
+      addBacklogBytes(-(long) entry.length - ENTRY_OVERHEAD_BYTES);
       pageBytes += entry.length;
     }
     for (int count = 0;
@@ -71,5 +76,15 @@ final class BackupStream {
     }
     return new BackupPage(
         batches, cursor == null && (backlog.isEmpty() || position == endPosition));
+  }
+
+  void close() {
+    backlog.clear();
+    addBacklogBytes(-backlogBytes);
+  }
+
+  private void addBacklogBytes(long byteCount) {
+    backlogBytes += byteCount;
+    backlogUsage.addBytes(byteCount);
   }
 }

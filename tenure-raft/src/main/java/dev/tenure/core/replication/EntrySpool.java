@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class EntrySpool {
   private static final long BLOCK_BYTES = 256 << 10;
   private static final long FILE_BYTES = 16 << 20;
+
+  /** For all spools of a loop. */
   private static final long MAX_UNWRITTEN_BYTES = Network.MAX_MESSAGE_BYTES;
 
   /**
@@ -95,7 +97,7 @@ final class EntrySpool {
     if (getBytesBetween(afterIndex, toIndex) > maxBytes
         || (!blocks.isEmpty()
             && (getLastBlock().writer.isClosed()
-                || endOffset - Math.max(writtenOffset, getOffset(0)) > MAX_UNWRITTEN_BYTES))) {
+                || group.host.sumBytes(EntrySpool::sumUnwrittenBytes) > MAX_UNWRITTEN_BYTES))) {
       releaseThrough(Long.MAX_VALUE);
       return;
     }
@@ -129,6 +131,15 @@ final class EntrySpool {
     return reader == null
         ? loadedEntries.subList((int) (index - block.previous.index()), loadedEntries.size())
         : List.of();
+  }
+
+  long getUnwrittenBytes() {
+    return blocks.isEmpty() ? 0 : endOffset - Math.max(writtenOffset, getOffset(0));
+  }
+
+  private static long sumUnwrittenBytes(RaftGroup replica) {
+    Leader leader = replica.getLeaderRole();
+    return leader == null ? 0 : leader.sumUnwrittenSpoolBytes();
   }
 
   /** Returns the last index of the new block. */

@@ -22,7 +22,7 @@ final class Follower {
    */
   private static final int APPLY_BATCH_BYTES = 32 << 10;
 
-  /** Bounds the entries that wait in memory while the state machine restores a snapshot. */
+  /** Bounds the entries of a loop that wait in memory while state machines restore snapshots. */
   private static final int MAX_UNAPPLIED_BYTES = 8 << 20;
 
   /** How often the leader is expected to send. */
@@ -175,7 +175,9 @@ final class Follower {
   private boolean isBacklogged() {
     return group.host.sharedLog().isBacklogged()
         || ((group.applier.isRestoring() || group.applier.isEntryPartlyApplied())
-            && group.applier.getUnappliedBytes() > MAX_UNAPPLIED_BYTES);
+            && group.applier.getUnappliedBytes() > APPLY_BATCH_BYTES
+            && group.host.sumBytes(replica -> replica.applier.getUnappliedBytes())
+                > MAX_UNAPPLIED_BYTES);
   }
 
   private long getDurableMatchIndex() {

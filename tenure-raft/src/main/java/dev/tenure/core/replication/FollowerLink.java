@@ -101,6 +101,10 @@ final class FollowerLink {
     spool.spoolEntries(neededIndex, index, catchUpBytes);
   }
 
+  long getUnwrittenSpoolBytes() {
+    return spool.getUnwrittenBytes();
+  }
+
   /** Deletes the spooled entries, and spools no more until the next snapshot. */
   void endCatchUp() {
     catchUpBytes = 0;

@@ -4,6 +4,8 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.log.SharedLog;
+import java.util.Collection;
+import java.util.function.ToLongFunction;
 
 /** What all replicas of a node share. */
 record HostServices(
@@ -13,7 +15,8 @@ record HostServices(
     PeerMonitor peers,
     TimeoutExtension timeoutExtension,
     BufferPool entryBuffers,
-    GroupDirectory directory) {
+    GroupDirectory directory,
+    Collection<RaftGroup> groups) {
   Address getLocalAddress() {
     return environment.network().getLocalAddress();
   }
@@ -23,6 +26,11 @@ record HostServices(
    */
   boolean isReceivingFrom(Address sender) {
     return environment.network().isReceivingFrom(sender) || peers.isBusy(sender);
+  }
+
+  /** Returns the sum of {@code size} over all replicas of this loop. */
+  long sumBytes(ToLongFunction<RaftGroup> size) {
+    return groups.stream().mapToLong(size).sum();
   }
 
   void incrementCounter(String name) {

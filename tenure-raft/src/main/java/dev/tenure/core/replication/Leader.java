@@ -106,6 +106,10 @@ final class Leader implements Replica {
     links.forEach(link -> link.spoolEntries(index));
   }
 
+  long sumUnwrittenSpoolBytes() {
+    return links.stream().mapToLong(FollowerLink::getUnwrittenSpoolBytes).sum();
+  }
+
   /** Returns whether {@code member} is this node or can be expected to contribute to a majority. */
   boolean isAvailable(Address member) {
     FollowerLink link = findLink(member);

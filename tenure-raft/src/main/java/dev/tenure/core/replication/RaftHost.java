@@ -65,7 +65,8 @@ final class RaftHost implements ReplicationHost {
               peers,
               new TimeoutExtension(),
               new BufferPool(),
-              listener);
+              listener,
+              groups.values());
       new ReplicaLoader(recovered, services).loadReplicas(this::addReplica);
     } catch (IOException failure) {
       throw new UncheckedIOException(

@@ -26,7 +26,7 @@ import java.util.TreeMap;
  */
 public final class Fetcher {
   /** The windows of running events bound the memory of answers up to this size. */
-  private static final int SMALL_FETCH_BYTES = 16 << 10;
+  static final int SMALL_FETCH_BYTES = 16 << 10;
 
   private static final int MAX_READS_PER_FETCH = 2048;
   private static final int MAX_FETCH_BYTES = 1 << 20;

@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.store.StorageMeter;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The shares of a node's heap that clients can fill, which docs/limits.md lists. Each leader draws
@@ -38,10 +39,28 @@ public final class NodeMemory {
   /** For what reads on snapshots have fetched. */
   final long readLimitBytes;
 
+  /** For this loop's events that are too small for {@link #eventLimitBytes}. */
+  final long smallEventLimitBytes;
+
+  /** For this loop's watches. */
+  final long watchLimitBytes;
+
+  /** For the before-images of the snapshots of all shards. */
+  final long imageLimitBytes;
+
+  /** With this many bytes unsent to other nodes, this loop sends no large answer to a fetch. */
+  final long fetchBacklogLimitBytes;
+
   final long backlogLimitBytes;
   final ProcessTally requestUsage;
   final ProcessTally eventUsage;
   final ProcessTally readUsage;
+  final ProcessTally imageUsage;
+
+  // The usage of the shares that each loop has for itself.
+  final ProcessTally smallEventUsage = new ProcessTally(new AtomicLong());
+  final ProcessTally preparedUsage = new ProcessTally(new AtomicLong());
+  final ProcessTally watchUsage = new ProcessTally(new AtomicLong());
 
   /**
    * Returns the bytes of replies that one client may leave unread: half of the limit for events.
@@ -57,6 +76,7 @@ public final class NodeMemory {
     this.requestUsage = process.createTally(ProcessResources.MemoryUse.REQUESTS);
     this.eventUsage = process.createTally(ProcessResources.MemoryUse.EVENTS);
     this.readUsage = process.createTally(ProcessResources.MemoryUse.READS);
+    this.imageUsage = process.createTally(ProcessResources.MemoryUse.BEFORE_IMAGES);
     this.storage =
         new StorageMeter(
             process, Math.max(heapBytes - fixedBytes, heapBytes / 2) / 2, onNearlyFull);
@@ -67,11 +87,18 @@ public final class NodeMemory {
     this.maxWriteBytes = heapBytes / 20;
     this.maxPreparedBytes = maxWriteBytes / 2 / process.getLoopCount();
     this.maxPinnedBytes = heapBytes / 4 / process.getLoopCount();
+    this.smallEventLimitBytes = heapBytes / 8 / process.getLoopCount();
+    this.watchLimitBytes = heapBytes / 10 / process.getLoopCount();
+    this.imageLimitBytes = heapBytes / 16;
+    this.fetchBacklogLimitBytes = heapBytes / 32 / process.getLoopCount();
     this.backlogLimitBytes = computeBacklogLimit(heapBytes);
     environment.counters().registerGauge("store.used_bytes", storage::getUsedBytes);
     environment.counters().registerGauge("store.limit_bytes", storage::getLimitBytes);
     environment.counters().registerGauge("admission.request_bytes", requestUsage::getLocalBytes);
     environment.counters().registerGauge("event.reserved_bytes", eventUsage::getLocalBytes);
+    environment
+        .counters()
+        .registerGauge("event.small_reserved_bytes", smallEventUsage::getLocalBytes);
   }
 
   public StorageMeter getStorage() {

@@ -156,7 +156,8 @@ final class Parts {
   /** Returns the encoded {@link WriteSummary} of the plan, if it has one. */
   byte @Nullable [] getWriteSummary() {
     if (writeSummary == null) {
-      writeSummary = WriteSummary.encode(this, leader.borrowCursor());
+      writeSummary =
+          WriteSummary.encode(this, leader.borrowCursor(), leader.history.getMaxSummaryKeyBytes());
     }
     return writeSummary;
   }

@@ -1,8 +1,10 @@
 package dev.tenure.core.commit;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.MemoryAccount;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.store.StorageLevel;
+import java.util.List;
 
 /**
  * What one shard's leader has reserved of its {@link NodeMemory}, and how full the shard's replicas
@@ -18,9 +20,16 @@ public final class TermMemory {
 
   private static final long REPORT_LIFETIME_NS = 4 * REPORT_INTERVAL_NS;
 
+  /** The size of a shard's grants includes up to half as much of ended ones. */
+  private static final long MIN_EXCESS_GRANT_BYTES = 512 << 10;
+
   private final NodeMemory node;
   private final Scheduler scheduler;
-  private long requestBytes;
+  private final MemoryAccount requests;
+  private final MemoryAccount smallEvents;
+  private final MemoryAccount grants;
+  private final MemoryAccount watches;
+  private final MemoryAccount images;
   private long eventBytes;
   private long readBytes;
   private boolean isClosed;
@@ -30,19 +39,51 @@ public final class TermMemory {
   TermMemory(NodeMemory node, Scheduler scheduler) {
     this.node = node;
     this.scheduler = scheduler;
+    this.requests = new MemoryAccount(node.requestUsage, node.requestLimitBytes);
+    this.smallEvents = new MemoryAccount(node.smallEventUsage, node.smallEventLimitBytes);
+    this.grants = new MemoryAccount(node.preparedUsage, 2 * node.maxPreparedBytes);
+    this.watches = new MemoryAccount(node.watchUsage, node.watchLimitBytes);
+    this.images = new MemoryAccount(node.imageUsage, node.imageLimitBytes);
   }
 
   public boolean hasRoomForRequest(long byteCount) {
-    long usedBytes = node.requestUsage.getTotalBytes();
-    return usedBytes == 0 || usedBytes + byteCount <= node.requestLimitBytes;
+    return requests.hasRoomFor(byteCount);
   }
 
   /** Reserves memory for requests, or releases it if {@code byteCount} is negative. */
   public void addRequestBytes(long byteCount) {
-    if (!isClosed) {
-      requestBytes += byteCount;
-      node.requestUsage.addBytes(byteCount);
-    }
+    requests.addBytes(byteCount);
+  }
+
+  /** Returns the account of all running events, apart from the plans and results of large ones. */
+  public MemoryAccount getSmallEventAccount() {
+    return smallEvents;
+  }
+
+  public MemoryAccount getWatchAccount() {
+    return watches;
+  }
+
+  /** Returns the account of the before-images of the shard's snapshots, and their read sets. */
+  public MemoryAccount getImageAccount() {
+    return images;
+  }
+
+  /** Records the size of the writes that other shards have prepared on this one. */
+  public void setGrantBytes(long byteCount) {
+    grants.addBytes(byteCount - grants.getReservedBytes());
+  }
+
+  /** Returns whether the grants of this loop exceed their share, and this shard's its part. */
+  boolean hasExcessGrants() {
+    return grants.getReservedBytes() > MIN_EXCESS_GRANT_BYTES
+        && grants.isUsageAbove(100)
+        && grants.getReservedBytes() > getStorageBytesPerReplica() / 3;
+  }
+
+  /** Returns whether so much waits to be sent to other nodes that a large answer must not join. */
+  boolean isNodeBacklogFull() {
+    return node.network.getNodeBacklogBytes() >= node.fetchBacklogLimitBytes;
   }
 
   /** Returns whether {@code byteCount} fits. One event alone may exceed the limit. */
@@ -133,7 +174,7 @@ public final class TermMemory {
   }
 
   void close() {
-    addRequestBytes(-requestBytes);
+    List.of(requests, smallEvents, grants, watches, images).forEach(MemoryAccount::close);
     addEventBytes(-eventBytes);
     releaseReadBytes(readBytes);
     isClosed = true;

@@ -67,7 +67,6 @@ public final class WriteLimits {
   /** Returns why the shard has no room for its part {@code contexts}, or null if it has. */
   static @Nullable Refusal findRefusal(
       LeaderTerm leader, List<ContextClaims> contexts, boolean isCoordinatedHere) {
-    UnitStore store = leader.getStore();
     StorageLevel level = leader.getMemory().getStorageLevel();
     if (level.isAtLeast(StorageLevel.FULL) && computeGrowth(leader, contexts, level) > 0) {
       leader.incrementCounter("store.full_refusals");
@@ -80,16 +79,23 @@ public final class WriteLimits {
     if (backlogRefusal != null) {
       return backlogRefusal;
     }
-    long maxPreparedBytes = leader.getMemory().getMaxPreparedBytes();
     // Each coordinator limits only its own plans, and many may prepare here at once.
-    if (!isCoordinatedHere
-        && store.getMaxGrantBytes() > maxPreparedBytes
-        && countWrittenBytes(contexts, leader.borrowCursor()) > SMALL_PART_BYTES
-        && store.getByteCount(SystemContexts.PREPARES) > maxPreparedBytes) {
-      return RefusalCause.MEMORY.createRefusal(
-          "overloaded: shard " + leader.getShard() + " has too many large writes in progress");
+    return isCoordinatedHere || hasRoomForGrant(leader, contexts)
+        ? null
+        : RefusalCause.MEMORY.createRefusal(
+            "overloaded: shard " + leader.getShard() + " has too many large writes in progress");
+  }
+
+  private static boolean hasRoomForGrant(LeaderTerm leader, List<ContextClaims> contexts) {
+    UnitStore store = leader.getStore();
+    TermMemory memory = leader.getMemory();
+    memory.setGrantBytes(store.getMaxGrantBytes());
+    if (memory.hasExcessGrants()) {
+      return countWrittenBytes(contexts, leader.borrowCursor()) == 0;
     }
-    return null;
+    return store.getMaxGrantBytes() <= memory.getMaxPreparedBytes()
+        || countWrittenBytes(contexts, leader.borrowCursor()) <= SMALL_PART_BYTES
+        || store.getByteCount(SystemContexts.PREPARES) <= memory.getMaxPreparedBytes();
   }
 
   private static long countWrittenBytes(ContextClaims claims, ClaimCursor claim) {

@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an event wrote on several shards. It is encoded as the list of those shards, the number of
- * written contexts, and as many of their keys as fit in {@link #MAX_KEY_BYTES}.
+ * written contexts, and as many of their keys as fit in {@link #MAX_KEY_BYTES} or less.
  *
  * @param omittedCount the number of written contexts that are not in {@code contexts}
  */
 public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int omittedCount) {
-  private static final int MAX_KEY_BYTES = 512;
+  static final int MAX_KEY_BYTES = 512;
 
   /** The search for a shorter key ends once this many have not fitted. */
   private static final int MAX_SKIPPED_KEYS = 64;
@@ -39,7 +39,7 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
   }
 
   /** Returns the summary of the plan of {@code parts}, or null if it writes at most one shard. */
-  static byte @Nullable [] encode(Parts parts, ClaimCursor cursor) {
+  static byte @Nullable [] encode(Parts parts, ClaimCursor cursor, int maxKeyBytes) {
     int contextCount = 0;
     for (Part part = parts.local; part != null; part = part.next) {
       contextCount += countWrittenContexts(part, cursor);
@@ -57,7 +57,7 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
         writer.writeVarInt(part.shard);
       }
     }
-    writeKeys(writer.writeVarInt(contextCount), parts, cursor);
+    writeKeys(writer.writeVarInt(contextCount), parts, cursor, maxKeyBytes);
     return writer.toByteArray();
   }
 
@@ -94,8 +94,9 @@ public record WriteSummary(List<Integer> shards, List<ContextKey> contexts, int 
     return reader.hasRemaining() ? reader.readRaw(reader.getRemaining()) : null;
   }
 
-  private static void writeKeys(ByteWriter writer, Parts parts, ClaimCursor cursor) {
-    int maxSize = writer.getSize() + MAX_KEY_BYTES;
+  private static void writeKeys(
+      ByteWriter writer, Parts parts, ClaimCursor cursor, int maxKeyBytes) {
+    int maxSize = writer.getSize() + maxKeyBytes;
     int skippedCount = 0;
     for (Part part = parts.local; part != null; part = part.next) {
       for (int index = 0; index < part.planned.size() && part.writtenContextCount > 0; index++) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The memory that one event has reserved at its coordinator for its plan and result. */
 final class EventMemory {
-  /** The windows of running events bound the memory of those below this size. */
+  /** Events up to this size have a share of their own, so that large ones cannot exclude them. */
   private static final int SMALL_EVENT_BYTES = 32 << 10;
 
   /** A claim, its key, its guard and its entry in the access table. */
@@ -42,31 +42,44 @@ final class EventMemory {
       }
     }
     long byteCount = computeReservation(plan, writtenBytes, proposal.getResultBytes());
-    if (byteCount > 0 && !memory.hasRoomForEvent(byteCount)) {
+    boolean isSmall = byteCount <= SMALL_EVENT_BYTES;
+    if (isSmall
+        ? !memory.getSmallEventAccount().hasRoomFor(byteCount)
+        : !memory.hasRoomForEvent(byteCount)) {
       leader.incrementCounter("event.memory_refusals");
       return RefusalCause.MEMORY.createRefusal(
           "overloaded: the leader of shard "
               + leader.getShard()
-              + " has no memory for more large events and results");
+              + (isSmall
+                  ? " has no memory for more running events"
+                  : " has no memory for more large events and results"));
     }
     reservedBytes = byteCount;
-    memory.addEventBytes(byteCount);
+    addBytes(byteCount);
     return null;
   }
 
   void releaseMemory() {
-    leader.getMemory().addEventBytes(-reservedBytes);
+    addBytes(-reservedBytes);
     reservedBytes = 0;
   }
 
-  /** Returns what the event has to reserve until it ends, which is 0 for a small one. */
+  private void addBytes(long byteCount) {
+    if (reservedBytes <= SMALL_EVENT_BYTES) {
+      leader.getMemory().getSmallEventAccount().addBytes(byteCount);
+    } else {
+      leader.getMemory().addEventBytes(byteCount);
+    }
+  }
+
+  /** Returns what the event has to reserve until it ends. */
   private static long computeReservation(Plan plan, long writtenBytes, int resultBytes) {
     long byteCount = COPIES_PER_WRITE * writtenBytes;
     byteCount += (long) (plan.hasEffect() ? COPIES_PER_WRITE : COPIES_PER_RESULT) * resultBytes;
     for (int index = 0; index < plan.contexts().size(); index++) {
       byteCount += (long) BYTES_PER_CLAIM * plan.contexts().get(index).getClaimCount();
     }
-    return byteCount <= SMALL_EVENT_BYTES ? 0 : byteCount;
+    return byteCount;
   }
 
   /** Returns why the writes of {@code plan} and their outcome cannot be logged, or null. */

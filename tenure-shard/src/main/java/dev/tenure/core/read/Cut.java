@@ -133,7 +133,7 @@ final class Cut {
       } else if (answer instanceof SnapshotTaken taken) {
         snapshots.put(shard, taken);
       } else if (answer instanceof SnapshotFetched fetched) {
-        remote.continueFetch(fetched.remainingReads());
+        remote.continueFetch(fetched);
         listener.onSlices(shard, fetched.encodedSlices());
       }
       if (!remote.isPending()) {

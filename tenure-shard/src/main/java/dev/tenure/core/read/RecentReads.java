@@ -39,20 +39,26 @@ final class RecentReads {
     removeEntry(key);
     if (readSet != null && readSet.isLarge() && key.payload().capacity() <= MAX_PAYLOAD_BYTES) {
       entries.put(key, new Entry(readSet, leader.getNowNs()));
-      totalBytes += readSet.countBytes();
+      addBytes(readSet.countBytes());
       evictEntries();
     }
   }
 
   private void removeEntry(CallKey key) {
     Entry removed = entries.remove(key);
-    totalBytes -= removed == null ? 0 : removed.readSet().countBytes();
+    addBytes(removed == null ? 0 : -removed.readSet().countBytes());
+  }
+
+  private void addBytes(long byteCount) {
+    totalBytes += byteCount;
+    leader.getMemory().getImageAccount().addBytes(byteCount);
   }
 
   private void evictEntries() {
     while (!entries.isEmpty()
         && (entries.size() > MAX_ENTRY_COUNT
             || totalBytes > leader.getOptions().heapBytes() / HEAP_DIVISOR
+            || leader.getMemory().getImageAccount().isUsageAbove(50)
             || leader.getNowNs() - entries.firstEntry().getValue().recordedNs() >= LIFETIME_NS)) {
       removeEntry(entries.firstEntry().getKey());
     }

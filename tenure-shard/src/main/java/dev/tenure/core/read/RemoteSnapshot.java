@@ -1,6 +1,7 @@
 package dev.tenure.core.read;
 
 import dev.tenure.core.cache.RangeRead;
+import dev.tenure.core.cache.SliceReader;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.GrantId;
@@ -46,6 +47,9 @@ final class RemoteSnapshot {
   private int lastSequence;
   private boolean isTruncated;
 
+  /** The size of the last answers in a row that had remaining reads. */
+  private long sequenceBytes;
+
   RemoteSnapshot(LeaderTerm leader, AttemptId read, int shard) {
     this.leader = leader;
     this.read = read;
@@ -83,15 +87,25 @@ final class RemoteSnapshot {
   void fetchUnits(byte[] encodedReads) {
     unsentReads = new ByteReader(encodedReads);
     isTruncated = false;
-    continueFetch(List.of());
+    sequenceBytes = 0;
+    sendFetch(List.of());
   }
 
   void truncateFetch() {
     isTruncated = true;
   }
 
+  /** Requests what follows {@code answer}, apart from what the next run should decide on. */
+  void continueFetch(SnapshotFetched answer) {
+    sequenceBytes += answer.encodedSlices().length;
+    boolean isEnded =
+        answer.remainingReads().isEmpty() || sequenceBytes >= SliceReader.MAX_REPLY_BYTES;
+    sequenceBytes = isEnded ? 0 : sequenceBytes;
+    sendFetch(isEnded ? List.of() : answer.remainingReads());
+  }
+
   /** Requests {@code remainingReads} and the next few unsent ones, if there are any. */
-  void continueFetch(List<RangeRead> remainingReads) {
+  private void sendFetch(List<RangeRead> remainingReads) {
     List<RangeRead> sent = new ArrayList<>(remainingReads);
     for (int byteCount = sent.stream().mapToInt(RangeRead::countBytes).sum();
         unsentReads.hasRemaining()

@@ -65,7 +65,8 @@ final class ShardSnapshot {
 
   void openSnapshot() {
     long maxBytes = leader.getOptions().heapBytes() / HEAP_DIVISOR;
-    snapshot = leader.getLog().getSnapshots().openSnapshot(maxBytes);
+    snapshot =
+        leader.getLog().getSnapshots().openSnapshot(maxBytes, leader.getMemory().getImageAccount());
   }
 
   /** Opens the gate. The result counts only if {@link #isReadable} afterwards. */

@@ -3,6 +3,7 @@ package dev.tenure.core.read;
 import dev.tenure.core.cache.SliceReader;
 import dev.tenure.core.cache.SnapshotCache;
 import dev.tenure.core.commit.AttemptId;
+import dev.tenure.core.commit.FetchAnswers;
 import dev.tenure.core.commit.GrantId;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.ReadMessage;
@@ -16,7 +17,6 @@ import dev.tenure.core.commit.ReadMessage.SnapshotTaken;
 import dev.tenure.core.commit.ReadMessage.TakeSnapshot;
 import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.store.UnitReader;
@@ -108,10 +108,8 @@ final class SnapshotServer {
       }
       units = session.snapshot.getSnapshot();
     }
-    // An answer may take milliseconds to build, only for the network to drop it.
-    if (leader.getEnvironment().network().getBacklogBytes(sender)
-        < Network.MAX_PEER_BACKLOG_BYTES) {
-      SliceReader.Answer answer = SliceReader.answerReads(units, fetch.reads());
+    SliceReader.Answer answer = FetchAnswers.createAnswer(leader, sender, units, fetch.reads());
+    if (answer != null) {
       sendAnswer(
           sender,
           read,

@@ -7,11 +7,14 @@ import dev.tenure.core.cache.ReadAhead;
 import dev.tenure.core.cache.RequestedCollections;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.cache.SliceReader;
+import dev.tenure.core.commit.CommitHistory;
 import dev.tenure.core.commit.Coordinator;
+import dev.tenure.core.commit.FetchAnswers;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Participant;
 import dev.tenure.core.commit.RecoveryMarker;
+import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.core.commit.ShardMessage.Answer;
 import dev.tenure.core.commit.ShardMessage.Applied;
@@ -40,7 +43,6 @@ import dev.tenure.core.commit.ShardMessage.SnapshotStep;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
 import dev.tenure.core.commit.ShardMessage.WarmingPlan;
 import dev.tenure.core.environment.Address;
-import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.event.EventCoordinator;
 import dev.tenure.core.event.EventEnd;
@@ -112,6 +114,9 @@ public final class ShardLeader implements LeaderTerm.Hooks {
             ? null
             : new FollowUpScheduler(leader, events, host.longRunSlots);
     this.lastTimeoutCheckNs = leader.getNowNs();
+    if (followUps != null && !RestoreMarker.readFrom(log.getStore()).isFenced()) {
+      CommitHistory.trimHistory(leader);
+    }
   }
 
   public LeaderTerm getLeaderTerm() {
@@ -146,6 +151,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
         && coordinator.getAttemptCount() == 0
         && participant.getGrantCount() == 0
         && events.getSnapshotReads().isIdle()
+        && leader.getMemory().getSmallEventAccount().getReservedBytes() == 0
         && leader.getAccessTable().getContextCount() == 0;
   }
 
@@ -159,6 +165,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       return true;
     }
     lastTimeoutCheckNs = nowNs;
+    leader.getMemory().setGrantBytes(leader.getStore().getMaxGrantBytes());
     isPending |= participant.checkTimeouts(nowNs);
     isPending |= coordinator.checkTimeouts(nowNs);
     isPending |= events.getLocalReads().checkTimeouts(nowNs);
@@ -199,13 +206,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Commit commit -> participant.handleCommit(sender, commit);
       case Applied applied -> coordinator.handleApplied(fromShard, applied);
       case Answer answer -> coordinator.handleAnswer(fromShard, answer);
-      case Fetch fetch -> {
-        // An answer may take milliseconds to build, only for the network to drop it.
-        if (leader.getEnvironment().network().getBacklogBytes(sender)
-            < Network.MAX_PEER_BACKLOG_BYTES) {
-          leader.sendReply(sender, fromShard, answerFetch(sender, fetch), Urgency.IMMEDIATE);
-        }
-      }
+      case Fetch fetch -> answerFetch(sender, fromShard, fetch);
       case Fetched fetched -> fetcher.handleFetched(fromShard, fetched);
       case CensusReport report -> censusRegistry.handleCensus(sender, fromShard, report.census());
       case WarmingPlan plan -> cacheWarmer.handlePlan(plan);
@@ -246,13 +247,23 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     }
   }
 
-  private Fetched answerFetch(Address sender, Fetch fetch) {
+  private void answerFetch(Address sender, int fromShard, Fetch fetch) {
     SliceReader.Answer answer =
-        SliceReader.answerReads(
-            leader.getStore(), requestedCollections.addPredictedReads(fetch.reads()));
+        FetchAnswers.createAnswer(
+            leader,
+            sender,
+            leader.getStore(),
+            requestedCollections.addPredictedReads(fetch.reads()));
+    if (answer == null) {
+      return;
+    }
     List<Slice> summaries = fetch.acceptsReadAhead() ? readAhead.takeSummaries(sender) : List.of();
     readAhead.recordFetch(sender, answer.slices());
-    return new Fetched(fetch.fetchId(), answer.slices(), summaries, answer.remainingReads());
+    leader.sendReply(
+        sender,
+        fromShard,
+        new Fetched(fetch.fetchId(), answer.slices(), summaries, answer.remainingReads()),
+        Urgency.IMMEDIATE);
   }
 
   void onLeaderChanged(int shard) {

@@ -3,6 +3,7 @@ package dev.tenure.core.shard;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.environment.MemoryAccount;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
@@ -24,18 +25,21 @@ import org.jspecify.annotations.Nullable;
  * may precede the commit: the client then reads them in an event. Event loop only.
  */
 final class WatchServer {
-  /** Bounds the memory of a shard's sessions. A client beyond it reads again every second. */
-  private static final int MAX_WATCH_COUNT = 100_000;
+  /** What a session, or one of its contexts, needs apart from the context's id. */
+  private static final int WATCH_BYTES = 240;
 
   private static final long SESSION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
   private final LeaderTerm leader;
   private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final Map<ContextKey, List<Session>> sessionsByContext = new HashMap<>();
-  private int watchCount;
+
+  /** A client for which it has no room reads again every second. */
+  private final MemoryAccount memory;
 
   WatchServer(LeaderTerm leader) {
     this.leader = leader;
+    this.memory = leader.getMemory().getWatchAccount();
   }
 
   void handleRequest(byte[] payload, Consumer<WatchResponse> responder) {
@@ -64,10 +68,14 @@ final class WatchServer {
   private Session openSession() {
     Session session = new Session(leader.getEnvironment().random().nextLong() | 1);
     sessions.put(session.id, session);
-    watchCount++;
+    memory.addBytes(WATCH_BYTES);
     leader.getLog().setWriteListener(this::handleWrite);
     session.closeWhenIdle();
     return session;
+  }
+
+  private static long measureWatch(ContextKey context) {
+    return (long) WATCH_BYTES + context.getByteCount();
   }
 
   private void handleWrite(ContextKey context) {
@@ -105,7 +113,7 @@ final class WatchServer {
       if (edit.number() > editCount) {
         editCount = edit.number();
         edit.removed().forEach(this::removeContext);
-        if (watchCount + edit.added().size() > MAX_WATCH_COUNT) {
+        if (!memory.hasRoomFor(edit.added().stream().mapToLong(WatchServer::measureWatch).sum())) {
           close();
           return WatchResponse.ENDED;
         }
@@ -156,7 +164,7 @@ final class WatchServer {
       if (sessions.remove(id) == null) {
         return;
       }
-      watchCount--;
+      memory.addBytes(-WATCH_BYTES);
       List.copyOf(contexts).forEach(this::removeContext);
       Consumer<WatchResponse> responder = takePollResponder();
       if (responder != null) {
@@ -178,14 +186,14 @@ final class WatchServer {
 
     private void addContext(ContextKey context) {
       if (contexts.add(context)) {
-        watchCount++;
+        memory.addBytes(measureWatch(context));
         sessionsByContext.computeIfAbsent(context, _ -> new ArrayList<>(1)).add(this);
       }
     }
 
     private void removeContext(ContextKey context) {
       if (contexts.remove(context)) {
-        watchCount--;
+        memory.addBytes(-measureWatch(context));
         changed.remove(context);
         sessionsByContext.computeIfPresent(
             context,

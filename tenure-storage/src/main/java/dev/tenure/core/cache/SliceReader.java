@@ -21,40 +21,53 @@ public final class SliceReader {
   private static final int MAX_OWNER_DEPTH = 2;
   private static final int MAX_GRAPH_SUMMARY_FIELD_BYTES = 1 << 10;
 
-  /** Reads that would make the reply larger are left out, and the next run asks for them again. */
+  /** A sequence of answers ends at this size, and the next run asks for the rest again. */
   public static final int MAX_REPLY_BYTES = 8 << 20;
+
+  /** An answer takes no further unit once it has this size. */
+  public static final int MAX_ANSWER_BYTES = 512 << 10;
 
   /** An answer takes no further read after this many units, and no more of one read. */
   public static final int MAX_ANSWER_UNITS = 8192;
 
   private final UnitReader store;
+  private final int maxAnswerBytes;
   private final List<Slice> slices = new ArrayList<>();
   private final Set<ContextKey> includedOwners = new HashSet<>();
   private final List<RangeRead> remainingReads = new ArrayList<>();
   private int unitCount;
   private long byteCount;
 
-  private SliceReader(UnitReader store) {
+  /** The size of the fields that were read, but that graph summaries leave out. */
+  private long omittedBytes;
+
+  private SliceReader(UnitReader store, int maxAnswerBytes) {
     this.store = store;
+    this.maxAnswerBytes = maxAnswerBytes;
   }
 
   /**
    * One task's answer.
    *
-   * @param remainingReads what was left out for {@link #MAX_ANSWER_UNITS}, to be asked for next
+   * @param remainingReads what was left out for its size, to be asked for next
    */
-  public record Answer(List<Slice> slices, List<RangeRead> remainingReads) {}
+  public record Answer(List<Slice> slices, List<RangeRead> remainingReads, long byteCount) {}
 
   public static Answer answerReads(UnitReader store, List<RangeRead> reads) {
-    SliceReader reader = new SliceReader(store);
-    for (int index = 0; index < reads.size() && reader.byteCount < MAX_REPLY_BYTES; index++) {
-      if (reader.unitCount < MAX_ANSWER_UNITS) {
+    return answerReads(store, reads, MAX_ANSWER_BYTES);
+  }
+
+  /** Returns an answer that takes no further unit once it has {@code maxBytes}. */
+  public static Answer answerReads(UnitReader store, List<RangeRead> reads, int maxBytes) {
+    SliceReader reader = new SliceReader(store, maxBytes);
+    for (int index = 0; index < reads.size() && reader.omittedBytes < MAX_REPLY_BYTES; index++) {
+      if (reader.unitCount < MAX_ANSWER_UNITS && reader.byteCount < maxBytes) {
         reader.answerRead(reads.get(index));
       } else {
         reader.remainingReads.add(reads.get(index));
       }
     }
-    return new Answer(reader.slices, reader.remainingReads);
+    return new Answer(reader.slices, reader.remainingReads, reader.byteCount);
   }
 
   /** Returns the slices of the first answer to {@code reads}. */
@@ -71,7 +84,7 @@ public final class SliceReader {
         read.isGraphSummary()
             ? addGraphSummary(read.context())
             : addSlice(widenToSmallCollection(read));
-    for (int depth = 0; depth < MAX_OWNER_DEPTH; depth++) {
+    for (int depth = 0; depth < MAX_OWNER_DEPTH && byteCount < maxAnswerBytes; depth++) {
       ContextKey owner = findLocalOwner(slice);
       if (owner == null || !includedOwners.add(owner)) {
         return;
@@ -82,7 +95,7 @@ public final class SliceReader {
 
   /** Adds the slices between the large fields of the summary, and returns the last. */
   private Slice addGraphSummary(ContextKey context) {
-    Slice summary = addSlice(RangeRead.ofSummary(context));
+    Slice summary = addSlice(RangeRead.ofSummary(context), MAX_REPLY_BYTES);
     slices.removeLast();
     byte[] from = summary.from();
     List<Unit> units = new ArrayList<>();
@@ -90,6 +103,8 @@ public final class SliceReader {
       if (UnitKeys.hasPrefix(unit.key(), UnitKeys.FIELDS)
           && unit.value().length > MAX_GRAPH_SUMMARY_FIELD_BYTES) {
         slices.add(new Slice(context, from, unit.key(), units));
+        byteCount -= unit.value().length;
+        omittedBytes += unit.value().length;
         from = UnitKeys.getSuccessor(unit.key());
         units = new ArrayList<>();
       } else {
@@ -129,8 +144,12 @@ public final class SliceReader {
   }
 
   private Slice addSlice(RangeRead read) {
+    // A small context is never divided among answers.
+    return addSlice(read, Math.max(SMALL_CONTEXT_BYTES, maxAnswerBytes - byteCount));
+  }
+
+  private Slice addSlice(RangeRead read, long maxBytes) {
     int limit = Math.clamp(read.limit(), 1, MAX_ANSWER_UNITS);
-    long maxBytes = Math.max(1, MAX_REPLY_BYTES - byteCount);
     List<Unit> sent =
         store.scanUnitsUpToBytes(
             read.context(), read.from(), read.to(), read.isDescending(), limit, maxBytes);
@@ -152,7 +171,7 @@ public final class SliceReader {
                 sent);
     slices.add(slice);
     unitCount += count;
-    if (count == MAX_ANSWER_UNITS
+    if (!isComplete
         && count < read.limit()
         && !(Arrays.equals(slice.from(), read.from()) && Arrays.equals(slice.to(), read.to()))) {
       remainingReads.add(

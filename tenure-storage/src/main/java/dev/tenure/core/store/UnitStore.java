@@ -180,6 +180,11 @@ public final class UnitStore implements UnitReader {
     return table.getReservedBytes();
   }
 
+  /** Returns the meter of this replica's node. Event loop only. */
+  public StorageMeter getMeter() {
+    return meter;
+  }
+
   /** Returns how full the node of this replica is. Event loop only. */
   public StorageLevel getStorageLevel() {
     return meter.getLevel();

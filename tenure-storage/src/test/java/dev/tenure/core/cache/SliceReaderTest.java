@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +45,25 @@ class SliceReaderTest {
 
     assertThat(indexes.stream().sorted().toList())
         .isEqualTo(IntStream.range(0, UNIT_COUNT).boxed().toList());
+  }
+
+  @Test
+  void largeValuesAreDividedAmongAnswers() {
+    UnitStore store = new UnitStore();
+    for (int index = 0; index < 50; index++) {
+      store.putValue(SystemContexts.OUTBOX, new byte[] {(byte) index}, new byte[100_000]);
+    }
+    List<RangeRead> reads =
+        List.of(new RangeRead(SystemContexts.OUTBOX, UnitKeys.MIN, UnitKeys.MAX, false, 100));
+    int unitCount = 0;
+
+    while (!reads.isEmpty()) {
+      SliceReader.Answer answer = SliceReader.answerReads(store, reads);
+      assertThat(answer.slices().getFirst().units()).hasSizeLessThan(10);
+      unitCount += answer.slices().getFirst().units().size();
+      reads = answer.remainingReads();
+    }
+
+    assertThat(unitCount).isEqualTo(50);
   }
 }

@@ -2,6 +2,8 @@ package dev.tenure.core.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.environment.MemoryAccount;
+import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
@@ -9,12 +11,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ReadSnapshotTest {
   private static final ContextKey CONTEXT = new ContextKey(1000, "c");
   private static final int KEY_COUNT = 200;
 
+  private final ProcessTally imageUsage = new ProcessTally(new AtomicLong());
+  private final MemoryAccount memory = new MemoryAccount(imageUsage, 1 << 30);
   private final UnitStore store = new UnitStore(StorageMeter.createUnlimited(), StoreLayout.SMALL);
   private final ReadSnapshots snapshots = new ReadSnapshots(store);
   private final Random random = new Random(1);
@@ -24,7 +29,7 @@ class ReadSnapshotTest {
     for (int round = 0; round < 300; round++) {
       writeUnits(random.nextInt(KEY_COUNT), random.nextInt(101));
       UnitStore expected = copyStore();
-      ReadSnapshot snapshot = snapshots.openSnapshot(Long.MAX_VALUE);
+      ReadSnapshot snapshot = snapshots.openSnapshot(Long.MAX_VALUE, memory);
       writeUnits(random.nextInt(2 * KEY_COUNT), random.nextInt(101));
 
       compareReads(snapshot, expected, random, 50);
@@ -37,7 +42,7 @@ class ReadSnapshotTest {
     for (int round = 0; round < 100; round++) {
       writeUnits(KEY_COUNT, 30);
       UnitStore expected = copyStore();
-      ReadSnapshot snapshot = snapshots.openSnapshot(Long.MAX_VALUE);
+      ReadSnapshot snapshot = snapshots.openSnapshot(Long.MAX_VALUE, memory);
       Random readerRandom = new Random(round);
       CompletableFuture<Void> reader =
           CompletableFuture.runAsync(() -> compareReads(snapshot, expected, readerRandom, 100));
@@ -54,14 +59,26 @@ class ReadSnapshotTest {
   void oldestSnapshotIsClosedAtTheByteLimit() {
     writeUnit(1, new byte[600]);
     writeUnit(2, new byte[300]);
-    ReadSnapshot older = snapshots.openSnapshot(1_000);
+    ReadSnapshot older = snapshots.openSnapshot(1_000, memory);
     writeUnit(1, null);
-    ReadSnapshot newer = snapshots.openSnapshot(1_000);
+    ReadSnapshot newer = snapshots.openSnapshot(1_000, memory);
     writeUnit(2, null);
 
     assertThat(older.isClosed()).isTrue();
     assertThat(newer.isClosed()).isFalse();
     assertThat(newer.getValue(CONTEXT, createKey(2))).hasSize(300);
+  }
+
+  @Test
+  void snapshotIsClosedOnceOtherShardsHaveUsedTheNodesShare() {
+    writeUnit(1, new byte[600]);
+    ReadSnapshot snapshot = snapshots.openSnapshot(Long.MAX_VALUE, memory);
+    imageUsage.addBytes(1 << 30);
+
+    writeUnit(1, null);
+
+    assertThat(snapshot.isClosed()).isTrue();
+    assertThat(memory.getReservedBytes()).isZero();
   }
 
   private static void compareReads(

@@ -1,17 +1,20 @@
 package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import dev.tenure.testkit.simulation.SimulatedProcess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** One simulated machine that runs only a {@link ReplicationHost}. */
 final class RaftNode implements ReplicationHost.Listener {
   final Address address;
   SimulatedDisk disk;
+  UnaryOperator<Disk> diskWrapper = UnaryOperator.identity();
   SimulatedProcess process;
   ReplicationHost host;
   List<Address> mappedHosts = List.of();
@@ -38,7 +41,10 @@ final class RaftNode implements ReplicationHost.Listener {
         new Environment(process, attached.network(), process, attached.random(), cluster.counters);
     host =
         ReplicationHost.create(
-            environment, disk.attachProcess(process), ReplicationOptions.SMALL, this);
+            environment,
+            diskWrapper.apply(disk.attachProcess(process)),
+            ReplicationOptions.SMALL,
+            this);
     host.start();
   }
 

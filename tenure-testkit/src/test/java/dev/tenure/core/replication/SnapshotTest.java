@@ -10,8 +10,10 @@ import dev.tenure.core.replication.RaftMessage.SnapshotChunk;
 import dev.tenure.testkit.simulation.PacketFilter;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,6 +154,53 @@ final class SnapshotTest extends ThreeVoterScenario {
     third.disk.setHealth(SimulatedDisk.Health.WORKING);
     cluster.runForMs(2_000);
     assertThat(disk.listFiles()).noneMatch(SnapshotFile::isSnapshotName);
+  }
+
+  @Test
+  void replicasThatRestoreSnapshotsShareOneLimitOfUnappliedEntries() {
+    List<Integer> groups = IntStream.rangeClosed(1, 8).boxed().toList();
+    groups.forEach(group -> cluster.createGroup(group, voters));
+    third.process.crash();
+    proposeToGroups(groups, 100, 500);
+    third.diskWrapper = SnapshotTest::withholdReads;
+    third.restartProcess();
+    cluster.runUntil(() -> cluster.getCount("replication.snapshots_installed") >= groups.size());
+    long maxCount = 0;
+
+    for (int round = 0; round < 50; round++) {
+      proposeToGroups(groups, 1, 100_000);
+      maxCount = Math.max(maxCount, countUnappliedEntries(third, groups));
+    }
+
+    assertThat(maxCount * 100_000).isBetween(7L << 20, 12L << 20);
+  }
+
+  /** Returns a disk whose asynchronous reads never complete. */
+  private static Disk withholdReads(Disk disk) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) ->
+                List.of("readFile", "readIntoBuffer").contains(method.getName())
+                    ? null
+                    : method.invoke(disk, arguments));
+  }
+
+  private static long countUnappliedEntries(RaftNode node, List<Integer> groups) {
+    return groups.stream()
+        .map(node.host::getStatus)
+        .mapToLong(status -> status.lastIndex() - status.appliedIndex())
+        .sum();
+  }
+
+  private void proposeToGroups(List<Integer> groups, int entryCount, int entryBytes) {
+    for (int count = 0; count < entryCount; count++) {
+      for (int group : groups) {
+        cluster.proposeValue(cluster.awaitLeader(group), group, entryBytes);
+      }
+      cluster.runForMs(10);
+    }
   }
 
   private void submitLoad(int entryCount) {

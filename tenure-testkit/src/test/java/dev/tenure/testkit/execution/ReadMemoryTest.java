@@ -122,7 +122,7 @@ class ReadMemoryTest {
             StoredNames.getContextKey(album), UnitKeys.ENTRIES, UnitKeys.END, false, IMAGE_COUNT);
     long initialBytes = THREADS.getCurrentThreadAllocatedBytes();
 
-    assertThat(SliceReader.readSlices(store, List.of(read)).getFirst().units()).hasSize(3);
+    assertThat(SliceReader.readSlices(store, List.of(read)).getFirst().units()).hasSize(1);
 
     assertThat(THREADS.getCurrentThreadAllocatedBytes() - initialBytes)
         .isLessThan(MAX_COPIED_BYTES);

@@ -26,6 +26,11 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public final long getNodeBacklogBytes() {
+    return delegate.getNodeBacklogBytes();
+  }
+
+  @Override
   public final long getClientBacklogBytes() {
     return delegate.getClientBacklogBytes();
   }

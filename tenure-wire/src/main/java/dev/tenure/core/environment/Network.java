@@ -54,6 +54,11 @@ public interface Network {
     return 0;
   }
 
+  /** Returns the sum of {@link #getBacklogBytes} over all loops of nodes, including this one. */
+  default long getNodeBacklogBytes() {
+    return 0;
+  }
+
   /** Returns the sum of {@link #getBacklogBytes} over all clients. */
   default long getClientBacklogBytes() {
     return 0;

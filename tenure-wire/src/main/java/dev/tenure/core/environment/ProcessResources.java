@@ -16,7 +16,9 @@ public final class ProcessResources {
     OUTCOMES,
     REQUESTS,
     EVENTS,
-    READS
+    READS,
+    BEFORE_IMAGES,
+    BACKUPS
   }
 
   private final int loopCount;
