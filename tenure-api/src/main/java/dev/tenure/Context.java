@@ -48,10 +48,10 @@ import java.lang.annotation.Target;
  * follow-up, immutable objects keep their identity too. A public method that takes or returns
  * something that cannot be stored, such as a lambda, can be called only by other contexts.
  *
- * <p>The constructor of a record does not run when it is read, returned or sent in a follow-up,
- * except to supply components that the stored value lacks. In a client's argument, the node runs it
- * to validate the components, and keeps them as they were sent. If the client's version of the
- * record declares no constructor, the node's also converts them.
+ * <p>A record's constructor changes no component when it is read, returned or sent in a follow-up.
+ * A component that the stored value lacks is 0, false or null. In a client's argument, the node
+ * runs it to validate the components, and keeps them as they were sent. If the client's version of
+ * the record declares no constructor, the node's also converts them.
  */
 @Documented
 @Inherited

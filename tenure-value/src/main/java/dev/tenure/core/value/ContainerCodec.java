@@ -92,7 +92,11 @@ abstract class ContainerCodec extends ValueCodec {
     }
     writer.output.writeByte(tag);
     boolean isUnordered = tag == Tag.UNORDERED_SET || tag == Tag.UNORDERED_MAP;
-    writeContent(value, isUnordered && writer.purpose != ValueWriter.Purpose.RESULT, writer);
+    // Equal keys and equal arguments of a client need equal bytes.
+    boolean keepsOrder =
+        writer.purpose == ValueWriter.Purpose.RESULT
+            || (writer.purpose == ValueWriter.Purpose.VALUE && isStoredState(writer.resolver));
+    writeContent(value, isUnordered && !keepsOrder, writer);
     if (tag != Tag.LIST && writer.isFinalEncoding() && !(keyCodec instanceof ScalarCodec)) {
       checkKeys(value, shape, writer.resolver);
     }

@@ -2,6 +2,7 @@ package dev.tenure.core.value;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.UnitKeys;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
@@ -188,7 +189,13 @@ public final class KeyCodec {
     if (declaredScalar != null) {
       return resolveConstant(codec, declaredScalar.readKey(input));
     } else if (form == Form.ORDERED) {
-      return codec.getType().rawClass().getEnumConstants()[input.readInt()];
+      Object[] constants = codec.getType().rawClass().getEnumConstants();
+      int ordinal = input.readInt();
+      if (ordinal >= constants.length) {
+        throw new MalformedDataException(
+            codec.getType() + " has no constant with ordinal " + ordinal);
+      }
+      return constants[ordinal];
     }
     Class<?> keyClass = Objects.requireNonNull(codecs.findClass(input.readInt()));
     return resolveConstant(

@@ -3,6 +3,7 @@ package dev.tenure.core.value;
 import dev.tenure.Ref;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
+import org.jspecify.annotations.Nullable;
 
 /** Stores a {@link Ref} as the key of its context. */
 final class RefCodec extends LibraryCodec {
@@ -35,19 +36,30 @@ final class RefCodec extends LibraryCodec {
 
   @Override
   Object readValue(int tag, ValueReader reader) {
-    boolean isNamed = tag == Tag.CLASS_NAME;
-    Class<?> contextClass =
-        isNamed ? catalog.findClass(reader.readText(), declaredClass) : declaredClass;
-    requireTag(isNamed ? reader.input.readByte() : tag, Tag.REF);
+    String className = tag == Tag.CLASS_NAME ? reader.readText() : null;
+    requireTag(className != null ? reader.input.readByte() : tag, Tag.REF);
     ContextKey key = ContextKey.readFrom(reader.input);
-    if (rootClassId == 0 && !isNamed) {
-      contextClass = catalog.findClass(key.getClassId());
-    }
+    Class<?> contextClass = findContextClass(className, key, reader);
     if (contextClass == null
         || key.isSystem()
         || StoredNames.getRootClassId(contextClass) != key.getClassId()) {
       throw new MalformedDataException("expected a " + getType() + ", got " + key);
     }
     return Ref.of(contextClass, key.getId());
+  }
+
+  private @Nullable Class<?> findContextClass(
+      @Nullable String className, ContextKey key, ValueReader reader) {
+    if (className != null && !DroppedClasses.isPlaceholderName(className)) {
+      return catalog.findClass(className, declaredClass);
+    } else if (rootClassId != 0) {
+      return declaredClass;
+    }
+    Class<?> found = catalog.findClass(key.getClassId());
+    boolean isDropped = found == null || StoredNames.getRootClassId(found) != key.getClassId();
+    // A client's input must not define classes.
+    return isDropped && !reader.isClientInput
+        ? DroppedClasses.getPlaceholder(key.getClassId())
+        : found;
   }
 }

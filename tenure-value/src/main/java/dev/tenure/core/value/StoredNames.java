@@ -22,6 +22,9 @@ public final class StoredNames {
       new ClassValue<>() {
         @Override
         protected ClassIds computeValue(Class<?> type) {
+          if (DroppedClasses.isPlaceholderName(type.getName())) {
+            return new ClassIds(DroppedClasses.getClassId(type), DroppedClasses.getClassId(type));
+          }
           boolean isContext = !type.isInterface() && type.isAnnotationPresent(Context.class);
           return new ClassIds(
               computeId(getStoredName(type)),

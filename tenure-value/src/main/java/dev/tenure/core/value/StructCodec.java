@@ -7,8 +7,10 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -290,12 +292,16 @@ final class StructCodec extends ValueCodec {
     if (reader.isClientInput) {
       return factory.createFromClient(values, metadata, getMembers(), reader.resolver);
     }
-    boolean isComplete =
-        (isRewritten && (reader.isKey || computedIndexes.isEmpty()))
-            || (tag == Tag.COMPUTED_RECORD
-                && computedIndexes.stream().allMatch(metadata.presentIndexes::get));
-    return isComplete
-        ? factory.createExact(values)
-        : factory.createCompleted(values, metadata.presentIndexes, getMembers(), reader.resolver);
+    // A collection that was stored before its constructor copied it may have to be unmodifiable.
+    boolean needsCopies =
+        !isRewritten
+            || (tag != Tag.COMPUTED_RECORD
+                && !reader.isKey
+                && computedIndexes.stream()
+                    .anyMatch(index ->
+                        values[index] instanceof Collection || values[index] instanceof Map));
+    return needsCopies
+        ? factory.createWithEqualCopies(values, getMembers(), reader.resolver)
+        : factory.createExact(values);
   }
 }

@@ -227,7 +227,10 @@ public final class TreeDecoder {
       output.writeScalar(key.getId());
       return;
     }
-    beginTypedMap(declaredClass, requireClass(codecs.findClass(key.getClassId())));
+    Class<?> rootClass = codecs.findClass(key.getClassId());
+    beginTypedMap(
+        declaredClass,
+        rootClass != null ? rootClass : DroppedClasses.getPlaceholder(key.getClassId()));
     output.writeName(Trees.VALUE_MEMBER);
     output.writeScalar(key.getId());
     output.endMap();

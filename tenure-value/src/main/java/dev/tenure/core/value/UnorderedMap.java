@@ -3,7 +3,9 @@ package dev.tenure.core.value;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** A hash map that iterates deterministically, in an order that is not part of its stored value. */
+/**
+ * A hash map that iterates deterministically, in an order that is not part of its value as a key.
+ */
 public class UnorderedMap<K, V> extends LinkedHashMap<K, V> {
   private static final long serialVersionUID = 1L;
 

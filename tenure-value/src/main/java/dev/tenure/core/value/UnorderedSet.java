@@ -3,7 +3,9 @@ package dev.tenure.core.value;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 
-/** A hash set that iterates deterministically, in an order that is not part of its stored value. */
+/**
+ * A hash set that iterates deterministically, in an order that is not part of its value as a key.
+ */
 public class UnorderedSet<E> extends LinkedHashSet<E> {
   private static final long serialVersionUID = 1L;
 

@@ -1,0 +1,109 @@
+package dev.tenure.system.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.testkit.SimulatedCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reading a stored value yields what was stored. */
+class ExactReadsTest {
+  private static final String LEDGER =
+      """
+      public record Transfer(int fee, boolean isPaid, String note%s) { %s }
+      Transfer transfer;
+      public void addTransfer(Transfer added) { transfer = added; }
+      public Transfer getTransfer() { return transfer; }
+      public String describeTransfer() { return "" + transfer; }
+      """;
+  private static final String CONSTRUCTOR =
+      "public Transfer { fee = Math.max(fee, 5); isPaid = true; if (note == null) { note = \"none\"; } }";
+  private static final String ADD_CALL = "addTransfer, new Account.Transfer(0, false, null)";
+  private static final String STORED = "Transfer[fee=0, isPaid=false, note=null]";
+
+  @TempDir Path directory;
+
+  @Test
+  void addedConstructorReplacesNoStoredDefaultOnANodeOrInAClient() {
+    CompiledVersion first = compileVersion(LEDGER.formatted("", ""), "");
+    CompiledVersion second = compileVersion(LEDGER.formatted("", CONSTRUCTOR), "");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, ADD_CALL);
+    assertThat(second.call(cluster, "getTransfer")).hasToString(STORED);
+
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "describeTransfer")).isEqualTo(STORED);
+  }
+
+  @Test
+  void addedComponentIsNotComputedAtARead() {
+    CompiledVersion first = compileVersion(LEDGER.formatted("", ""), "");
+    CompiledVersion second =
+        compileVersion(
+            LEDGER.formatted(
+                ", Instant time",
+                "public Transfer { if (time == null) { time = Tenure.getTime(); } }"),
+            "");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, ADD_CALL);
+    second.deploy(cluster);
+
+    assertThat((String) second.call(cluster, "describeTransfer")).endsWith("time=null]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"List", "Set"})
+  void refToADroppedClassFindsNoContextAndKeepsItsEncoding(String collectionType) {
+    String members =
+        """
+        public interface Item {}
+        final %1$s<Ref<? extends Item>> items = new %2$s<>();
+        public int countFound() { return (int) items.stream().filter(item -> Tenure.findContext(item).isPresent()).count(); }
+        public List<Ref<? extends Item>> listItems() { return List.copyOf(items); }
+        public boolean rotateItem() { var item = items.iterator().next(); return items.remove(item) && items.add(item); }
+        """
+            .formatted(collectionType, collectionType.equals("Set") ? "HashSet" : "ArrayList");
+    CompiledVersion first =
+        compileVersion(
+            members + "public void addCoupon() { items.add(Ref.of(Coupon.class, \"c\")); }",
+            "@Context class Coupon implements Account.Item { @Id final String id; Coupon(String id) { this.id = id; } }");
+    CompiledVersion second = compileVersion(members, "");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "addCoupon");
+    second.deploy(cluster, "Coupon");
+
+    assertThat(second.call(cluster, "countFound")).isEqualTo(0);
+    assertThat(second.call(cluster, "rotateItem")).isEqualTo(true);
+    assertThat(second.call(cluster, "listItems").toString()).matches("\\[Dropped_\\w{8}/c]");
+
+    first.deploy(cluster);
+    assertThat(first.call(cluster, "listItems")).hasToString("[Coupon/c]");
+  }
+
+  @Test
+  void untrackedHashCollectionsKeepTheirInsertionOrder() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            final HashMap<String, Integer> counts = new HashMap<>();
+            final HashSet<String> names = new HashSet<>();
+            public void addItems() { for (String name : List.of("pear", "apple", "fig")) { counts.put(name, 1); names.add(name); } }
+            public List<String> listItems() { return List.of("" + counts.keySet(), "" + names); }
+            """,
+            "");
+    SimulatedCluster cluster = version.startCluster(1);
+    version.call(cluster, "addItems");
+
+    assertThat(version.call(cluster, "listItems"))
+        .isEqualTo(List.of("[pear, apple, fig]", "[pear, apple, fig]"));
+  }
+
+  private CompiledVersion compileVersion(String members, String declarations) {
+    return new CompiledVersion(directory, "", members, declarations);
+  }
+}
