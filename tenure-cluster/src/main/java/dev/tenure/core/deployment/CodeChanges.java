@@ -18,9 +18,13 @@ import java.util.stream.Stream;
  * @param mayLackConstants whether the running version is described by {@link DeclarationStubs}
  */
 record CodeChanges(
-    ParameterOrderCheck orderCheck, List<String> addedTransientFields, boolean mayLackConstants) {
+    ParameterOrderCheck orderCheck,
+    ClassChanges classChanges,
+    List<String> addedTransientFields,
+    boolean mayLackConstants) {
   static final CodeChanges NONE =
-      new CodeChanges(ParameterOrderCheck.EMPTY, List.of(), /* mayLackConstants= */ false);
+      new CodeChanges(
+          ParameterOrderCheck.EMPTY, ClassChanges.NONE, List.of(), /* mayLackConstants= */ false);
 
   /** One name confirms all fields, since dropping a field's own name means erasing it. */
   private static final String TRANSIENT_NAME = "transient";
@@ -34,6 +38,7 @@ record CodeChanges(
             .collect(Collectors.toSet());
     return new CodeChanges(
         ParameterOrderCheck.of(running, next),
+        ClassChanges.of(running, next),
         describeFields(
             streamTransientFields(next, declared)
                 .filter(field -> !formerPaths.contains(getPath(field)))),

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class CodeSurvey {
 
   private final InitializerSurvey initializers;
   private final ViewSurvey views;
+  private final MessageSurvey messages;
   private final Set<DirectMethodHandleDesc> followUpTargets = new HashSet<>();
   private boolean usesPriorityQueue;
 
@@ -34,6 +37,7 @@ final class CodeSurvey {
     List<ClassModel> models = classFiles.stream().map(ClassFile.of()::parse).toList();
     initializers = new InitializerSurvey(models);
     views = new ViewSurvey(models);
+    messages = new MessageSurvey(models);
     for (ClassModel model : models) {
       for (var entry : model.constantPool()) {
         usesPriorityQueue |=
@@ -46,6 +50,22 @@ final class CodeSurvey {
         }
       }
     }
+  }
+
+  static CodeSurvey of(Application application) {
+    Map<String, byte[]> classFiles = application.bundle().extractClassFiles();
+    return new CodeSurvey(
+        application.code().getClasses().stream()
+            .map(type -> Objects.requireNonNull(classFiles.get(type.getName())))
+            .toList());
+  }
+
+  Set<ClassDesc> getMessageTypes() {
+    return messages.getMessageTypes();
+  }
+
+  InitializerSurvey getInitializers() {
+    return initializers;
   }
 
   ViewSurvey getViews() {

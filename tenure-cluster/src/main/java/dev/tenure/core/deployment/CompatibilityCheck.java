@@ -1,7 +1,8 @@
 package dev.tenure.core.deployment;
 
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,12 @@ final class CompatibilityCheck {
   private final SchemaDescriptor previous;
   private final SchemaDescriptor next;
   private final TypeCompatibility types;
+  private final ClassChanges code;
   private final Problems problems;
 
-  CompatibilityCheck(SchemaDescriptor stored, SchemaDescriptor next, Problems problems) {
+  CompatibilityCheck(
+      SchemaDescriptor stored, SchemaDescriptor next, ClassChanges code, Problems problems) {
+    this.code = code;
     this.previous = stored;
     this.next = next;
     this.types = new TypeCompatibility(stored, next);
@@ -100,16 +104,31 @@ final class CompatibilityCheck {
       if (nextMember != null) {
         checkMember(member, nextMember, stored);
         checkViewSources(member, stored, successor);
+        checkConstantValue(nextMember, stored);
+      } else if (!member.isRetired() && code.isNextIdField(stored, member)) {
+        reportUnlessDropped(
+            stored,
+            member.displayName(),
+            "became the @Id field, so existing instances would read their ids in it.");
       }
     }
+    if (stored.use() != StoredClass.Use.RESULT && code.losesComparable(stored)) {
+      problems.reportUnlessDropped(
+          stored.storedName(),
+          stored.displayName() + ".compareTo",
+          "does not implement Comparable, but stored sorted collections may need it.",
+          "If no sorted collection or priority queue holds that class");
+    }
     if (stored.kind() != StoredClass.Kind.ENUM && stored.use() != StoredClass.Use.RESULT) {
-      successor.listMembersMissingFrom(stored).forEach(member -> checkAddition(member, stored));
+      successor
+          .listMembersMissingFrom(stored)
+          .forEach(member -> checkAddition(member, stored, successor));
     }
     stored
         .listMembersMissingFrom(successor)
         .forEach(member -> checkRemoval(member, stored, successor));
     if (stored.keyUse() == StoredClass.KeyUse.SORTED_KEY) {
-      checkOrdinals(stored.listCurrentMembers(), successor.members());
+      checkOrdinals(stored, successor.members());
     }
   }
 
@@ -131,14 +150,27 @@ final class CompatibilityCheck {
     }
   }
 
-  private void checkAddition(StoredMember member, StoredClass stored) {
+  /** The reads of a compile-time constant are inlined, so it has never needed a stored value. */
+  private void checkConstantValue(StoredMember member, StoredClass stored) {
+    if (stored.use() == StoredClass.Use.STATE && code.losesConstantValue(stored, member)) {
+      problems.reportUnlessDropped(
+          stored.storedName(),
+          member.displayName(),
+          "was a compile-time constant. Each instance would read the value that it had when the instance was created, or 0, false or null if it was added later.",
+          "To accept that");
+    }
+  }
+
+  private void checkAddition(StoredMember member, StoredClass stored, StoredClass successor) {
     if (stored.keyUse() != StoredClass.KeyUse.NONE) {
       problems.reportUnlessDropped(
           stored.storedName(),
           member.displayName(),
           "was added, but its class may be part of map keys or set elements, and the stored ones would not be found. Add a class with another name instead.",
           "If no key of that class is stored");
-    } else if (member.initialValue() == StoredMember.InitialValue.OTHER) {
+    } else if (member.initialValue() == StoredMember.InitialValue.OTHER
+        || (stored.findMember(member.storedName()) == null
+            && code.hasDerivedValue(stored, successor, member))) {
       problems.reportUnlessDropped(
           stored.storedName(),
           member.displayName(),
@@ -178,7 +210,10 @@ final class CompatibilityCheck {
       problems.report(
           name
               + " became final and immutable, but nodes may have cached an outdated value of it. Declare it without 'final'.");
-    } else if (stored.isRetired() && storedClass.kind() != StoredClass.Kind.ENUM) {
+    } else if (stored.isRetired()
+        && storedClass.kind() != StoredClass.Kind.ENUM
+        && storedClass.use() == StoredClass.Use.STATE) {
+      checkRetiredValues(stored, new HashSet<>());
       // A purge runs while the new version serves, so it cannot erase a field that is in use.
       problems.reportUnlessReused(
           storedClass.storedName(),
@@ -186,6 +221,20 @@ final class CompatibilityCheck {
           storedClass.isContext()
               ? "first deploy the running version with --drop " + stored.displayName()
               : "give it another name or @StoredAs name");
+    }
+  }
+
+  /** Checks the classes that only the values of {@code member}, which returns, have kept. */
+  private void checkRetiredValues(StoredMember member, Set<String> visitedNames) {
+    for (StoredClass type : previous.getClasses()) {
+      if (type.status() == Status.RETIRED
+          && type.use() == StoredClass.Use.STATE
+          && !type.isContext()
+          && type.declaredTypes().stream().anyMatch(member.type()::mentionsClass)
+          && visitedNames.add(type.storedName())) {
+        checkInstances(type, next.findClass(type.storedName()));
+        type.members().forEach(part -> checkRetiredValues(part, visitedNames));
+      }
     }
   }
 
@@ -227,19 +276,28 @@ final class CompatibilityCheck {
     }
   }
 
-  private void checkOrdinals(List<StoredMember> storedConstants, List<StoredMember> constants) {
-    IntStream.range(0, storedConstants.size())
-        .filter(ordinal ->
-            ordinal >= constants.size()
-                || !storedConstants
-                    .get(ordinal)
-                    .storedName()
-                    .equals(constants.get(ordinal).storedName()))
-        .findFirst()
-        .ifPresent(ordinal ->
-            problems.report(
-                storedConstants.get(ordinal).displayName()
-                    + " changed its position, which orders the keys of a sorted collection. Add constants only at the end."));
+  /** Removing the last constants changes no position, and {@link #checkRemoval} reports it. */
+  private void checkOrdinals(StoredClass stored, List<StoredMember> constants) {
+    for (int ordinal = 0;
+        ordinal < Math.min(stored.members().size(), constants.size());
+        ordinal++) {
+      StoredMember constant = stored.members().get(ordinal);
+      if (constant.storedName().equals(constants.get(ordinal).storedName())) {
+        continue;
+      } else if (!constant.isRetired()) {
+        problems.report(
+            constant.displayName()
+                + " changed its position, which orders the keys of a sorted collection. Add constants only at the end.");
+        return;
+      }
+      problems.reportUnlessDropped(
+          stored.storedName(),
+          constant.displayName(),
+          "was removed by an earlier version, and its keys in sorted collections would be read as "
+              + constants.get(ordinal).displayName()
+              + ".",
+          "If no such key is stored");
+    }
   }
 
   private void reportRemoval(

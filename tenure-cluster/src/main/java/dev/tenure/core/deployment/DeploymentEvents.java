@@ -15,6 +15,7 @@ import dev.tenure.core.unit.Footprint;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.value.ExceptionCodec;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -179,7 +180,7 @@ final class DeploymentEvents {
   }
 
   private static RunResult createRejection(Footprint footprint, RuntimeException reason) {
-    return new RunResult.Planned(
-        footprint, true, ExceptionCodec.encodeMessage(reason.getMessage()));
+    String message = Objects.requireNonNullElseGet(reason.getMessage(), reason::toString);
+    return new RunResult.Planned(footprint, true, ExceptionCodec.encodeMessage(message));
   }
 }

@@ -16,6 +16,7 @@ import dev.tenure.core.value.TypeSurvey;
 import dev.tenure.core.value.ValueCodec;
 import dev.tenure.core.value.ValueType;
 import java.io.Serializable;
+import java.lang.constant.ClassDesc;
 import java.lang.reflect.Field;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.Modifier;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,6 +55,7 @@ final class DescriptorBuilder {
   private final Set<Class<?>> sortedKeyClasses = new HashSet<>();
   private final Map<String, Sharing> sharingByClass = new HashMap<>();
   private final Set<ValueType> keyHolders = new HashSet<>();
+  private final Set<Class<?>> argumentSubtypes = new HashSet<>();
 
   DescriptorBuilder(Schema schema, Collection<Class<?>> applicationClasses, CodeSurvey code) {
     this.schema = schema;
@@ -69,10 +72,12 @@ final class DescriptorBuilder {
           method.getParameterTypes().forEach(type -> surveyType(type, StoredClass.Use.ARGUMENT));
           surveyType(method.getResultType(), StoredClass.Use.RESULT);
           boolean isFollowUpTarget = code.isFollowUpTarget(method.getExecutable(), model.getType());
+          StoredCall call = StoredCall.of(model, method, isFollowUpTarget);
           if (isFollowUpTarget) {
             method.getParameterTypes().forEach(this::surveySharing);
+            method.getParameterTypes().forEach(type -> surveyArgumentSubtypes(type, call));
           }
-          calls.add(StoredCall.of(model, method, isFollowUpTarget));
+          calls.add(call);
         }
       }
     }
@@ -87,7 +92,50 @@ final class DescriptorBuilder {
             .toList(),
         calls,
         code.usesPriorityQueue(),
-        StoredIdentities.of(listConstants(), sharingByClass));
+        StoredIdentities.of(listConstants(), sharingByClass),
+        new QueuedValues(
+            listLayouts(code.getMessageTypes().stream().flatMap(this::listMessageClasses)),
+            listLayouts(argumentSubtypes.stream())));
+  }
+
+  private void surveyArgumentSubtypes(ValueType type, StoredCall call) {
+    Set<String> declaredNames = call.shape().arguments().membersByClass().keySet();
+    createSurvey(type).listValueClasses().stream()
+        .filter(part -> !part.isEnum() && !declaredNames.contains(StoredNames.getStoredName(part)))
+        .forEach(argumentSubtypes::add);
+  }
+
+  /** A plain class without fields is left out, since {@code Object} admits every utility class. */
+  private Stream<Class<?>> listMessageClasses(ClassDesc messageType) {
+    Class<?> type =
+        Stream.concat(
+                applicationClasses.stream(),
+                Stream.ofNullable(
+                    schema
+                        .getCodecs()
+                        .findClass(
+                            StoredNames.computeId(
+                                messageType.packageName() + "." + messageType.displayName()))))
+            .filter(candidate ->
+                candidate.descriptorString().equals(messageType.descriptorString())
+                    && isValueType(ValueType.of(candidate)))
+            .findFirst()
+            .orElse(Object.class);
+    return createSurvey(ValueType.of(type)).listValueClasses().stream()
+        .filter(part ->
+            part.isEnum()
+                || part.isRecord()
+                || part == type
+                || !ValueType.of(part).listFields().isEmpty());
+  }
+
+  private List<ValueLayout> listLayouts(Stream<Class<?>> classes) {
+    return classes
+        .distinct()
+        .filter(applicationClasses::contains)
+        .map(ValueLayout::of)
+        .sorted(Comparator.comparing(ValueLayout::storedName))
+        .toList();
   }
 
   private List<StoredConstant> listConstants() {

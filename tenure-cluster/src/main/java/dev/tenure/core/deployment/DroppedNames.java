@@ -74,6 +74,12 @@ final class DroppedNames {
         return name + displayName.substring(simpleName.length());
       }
     }
-    return displayName;
+    List<StoredClass> matches =
+        stored.getClasses().stream()
+            .filter(other -> other.displayName().equals(simpleName))
+            .toList();
+    return matches.size() == 1
+        ? matches.getFirst().storedName() + displayName.substring(simpleName.length())
+        : displayName;
   }
 }

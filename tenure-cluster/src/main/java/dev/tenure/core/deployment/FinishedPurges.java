@@ -19,7 +19,7 @@ public final class FinishedPurges {
     this.history = history == null ? VersionHistory.EMPTY : VersionHistory.decode(history);
     this.descriptor =
         descriptor == null
-            ? new SchemaDescriptor(List.of(), List.of(), false, StoredIdentities.EMPTY)
+            ? new SchemaDescriptor(List.of(), List.of(), false, StoredIdentities.EMPTY, null)
             : SchemaDescriptor.decode(descriptor);
   }
 

@@ -12,9 +12,12 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,9 +52,21 @@ final class InitializerSurvey {
     OTHER
   }
 
+  /** A parameter of a constructor, by the slot of its variable. */
+  record Parameter(MethodModel constructor, int slot) {
+    boolean belongsTo(Constructor<?> candidate) {
+      return constructor
+          .methodType()
+          .equalsString(
+              MethodType.methodType(void.class, candidate.getParameterTypes()).descriptorString());
+    }
+  }
+
   private static final Set<Opcode> DEFAULT_VALUES =
       Set.of(
           Opcode.ACONST_NULL, Opcode.ICONST_0, Opcode.LCONST_0, Opcode.FCONST_0, Opcode.DCONST_0);
+
+  private static final Set<Opcode> STATEMENT_ENDS = Set.of(Opcode.POP, Opcode.POP2, Opcode.ATHROW);
 
   /** The calls that yield an empty collection whose order a tracked collection can have. */
   private static final Pattern EMPTY_COLLECTION_CALLS =
@@ -70,6 +85,11 @@ final class InitializerSurvey {
   private final Map<String, Initializer> initializers = new HashMap<>();
 
   private final Set<String> readFields = new HashSet<>();
+  private final Set<String> constantFields = new HashSet<>();
+  private final Map<String, Set<Parameter>> sourcesByField = new HashMap<>();
+
+  /** The parameters that a constructor passes to {@code this(...)} or {@code super(...)}. */
+  private final Set<Parameter> forwardedParameters = new HashSet<>();
 
   /** The methods and constructors to which a constructor may pass a value of its own. */
   private final Set<MethodModel> helpers = new HashSet<>();
@@ -91,11 +111,12 @@ final class InitializerSurvey {
     }
     for (MethodModel method : methods) {
       if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
-        surveyMethod(
-            method,
+        int lastParameterSlot =
             method.methodTypeSymbol().parameterList().stream()
                 .mapToInt(type -> TypeKind.from(type).slotSize())
-                .sum());
+                .sum();
+        surveyMethod(method, lastParameterSlot);
+        surveySources(method, lastParameterSlot);
       }
     }
     while (!pendingHelpers.isEmpty()) {
@@ -105,13 +126,12 @@ final class InitializerSurvey {
     readFields.forEach(field ->
         initializers.computeIfPresent(
             field, (_, found) -> found == Initializer.NONE ? found : Initializer.OTHER));
-    // The compiler replaces every read of a constant field by its value.
     classes.forEach((type, model) ->
         model.fields().stream()
             .filter(field ->
                 field.attributes().stream().anyMatch(ConstantValueAttribute.class::isInstance))
             .forEach(field ->
-                initializers.remove(type.descriptorString() + field.fieldName().stringValue())));
+                constantFields.add(type.descriptorString() + field.fieldName().stringValue())));
   }
 
   static List<Instruction> listInstructions(MethodModel method) {
@@ -123,8 +143,67 @@ final class InitializerSurvey {
   }
 
   Initializer getInitializer(Field field) {
-    return initializers.getOrDefault(
-        field.getDeclaringClass().descriptorString() + field.getName(), Initializer.NONE);
+    return initializers.getOrDefault(getKey(field), Initializer.NONE);
+  }
+
+  /** Returns whether the compiler replaces every read of {@code field} by its value. */
+  boolean isConstant(Field field) {
+    return constantFields.contains(getKey(field));
+  }
+
+  /** Returns the parameters from which constructors compute the value of {@code field}. */
+  Set<Parameter> getSources(Field field) {
+    return sourcesByField.getOrDefault(getKey(field), Set.of());
+  }
+
+  boolean isForwarded(Parameter parameter) {
+    return forwardedParameters.contains(parameter);
+  }
+
+  private static String getKey(Field field) {
+    return field.getDeclaringClass().descriptorString() + field.getName();
+  }
+
+  /** Takes the variables that are loaded since the previous statement as an assignment's input. */
+  private void surveySources(MethodModel constructor, int lastParameterSlot) {
+    Map<Integer, Set<Parameter>> sourcesBySlot = new HashMap<>();
+    for (int slot = 1; slot <= lastParameterSlot; slot++) {
+      sourcesBySlot.put(slot, new HashSet<>(List.of(new Parameter(constructor, slot))));
+    }
+    Set<Parameter> loaded = new HashSet<>();
+    int uninitializedCount = 0;
+    for (Instruction instruction : listInstructions(constructor)) {
+      boolean endsStatement = true;
+      switch (instruction) {
+        case LoadInstruction load -> {
+          loaded.addAll(sourcesBySlot.getOrDefault(load.slot(), Set.of()));
+          endsStatement = false;
+        }
+        case StoreInstruction store ->
+            sourcesBySlot.computeIfAbsent(store.slot(), _ -> new HashSet<>()).addAll(loaded);
+        case FieldInstruction store when store.opcode() == Opcode.PUTFIELD ->
+            sourcesByField
+                .computeIfAbsent(resolveField(store), _ -> new HashSet<>())
+                .addAll(loaded);
+        case InvokeInstruction call when call.name().equalsString(ConstantDescs.INIT_NAME) -> {
+          endsStatement = uninitializedCount == 0;
+          if (endsStatement) {
+            forwardedParameters.addAll(loaded);
+          } else {
+            uninitializedCount--;
+          }
+        }
+        case InvokeInstruction call ->
+            endsStatement = call.typeSymbol().returnType().equals(ConstantDescs.CD_void);
+        default -> {
+          uninitializedCount += instruction.opcode() == Opcode.NEW ? 1 : 0;
+          endsStatement = STATEMENT_ENDS.contains(instruction.opcode());
+        }
+      }
+      if (endsStatement) {
+        loaded.clear();
+      }
+    }
   }
 
   /**
@@ -184,11 +263,13 @@ final class InitializerSurvey {
    * Returns whether the {@code arguments} of {@code this(...)} or {@code super(...)} add no value.
    */
   private static boolean isForwarding(List<Instruction> arguments, int lastParameterSlot) {
+    Set<Integer> loadedSlots = new HashSet<>();
     return arguments.stream()
         .allMatch(instruction ->
             DEFAULT_VALUES.contains(instruction.opcode())
                 || (instruction instanceof LoadInstruction load
-                    && load.slot() <= lastParameterSlot));
+                    && load.slot() <= lastParameterSlot
+                    && loadedSlots.add(load.slot())));
   }
 
   private Stream<MethodModel> findMethods(String signature) {

@@ -28,15 +28,15 @@ import org.jspecify.annotations.Nullable;
  * Describes, without the classes themselves, everything that an application may have stored, and
  * every version of its methods that a client or a pending follow-up event may call.
  *
- * <p>A deployment rewrites only dropped state, so the values of a removed field stay in the store.
- * The stored descriptor therefore keeps removed classes and members as <em>retired</em>, and a
- * later version cannot reuse their names with other types.
+ * <p>A deployment rewrites only dropped state, so the values of a removed field stay in the store,
+ * as do those in timers and stored outcomes. The stored descriptor therefore keeps removed classes
+ * and members as <em>retired</em>, and a later version cannot reuse their names with other types.
  */
 final class SchemaDescriptor {
   /**
    * Format 1 has no calls, no drops, and only the classes in fields. Format 3 adds the former
    * constants, those of results, and the {@link Sharing} of each class. Format 4 adds the classes
-   * with lost identity.
+   * with lost identity. It can end with the {@link QueuedValues}, which cluster version 8 ignores.
    */
   private static final int FORMAT_VERSION = 4;
 
@@ -51,6 +51,9 @@ final class SchemaDescriptor {
 
   private StoredIdentities identities;
 
+  /** Null if an earlier release stored this descriptor, until {@link #upgradeFormat}. */
+  private @Nullable QueuedValues queuedValues;
+
   /** The drops whose purge has not finished. */
   private final List<Drop> pendingDrops = new ArrayList<>();
 
@@ -64,26 +67,25 @@ final class SchemaDescriptor {
       Collection<StoredClass> classes,
       Collection<StoredCall> calls,
       boolean usesPriorityQueue,
-      StoredIdentities identities) {
+      StoredIdentities identities,
+      @Nullable QueuedValues queuedValues) {
     this.identities = identities;
+    this.queuedValues = queuedValues;
     this.usesPriorityQueue = usesPriorityQueue;
     classes.forEach(type -> this.classes.put(type.storedName(), type));
     calls.forEach(call -> this.calls.put(call.getKey(), call));
   }
 
   static SchemaDescriptor of(Application application) {
-    Map<String, byte[]> classFiles = application.bundle().extractClassFiles();
-    List<Class<?>> classes = application.code().getClasses();
-    CodeSurvey code =
-        new CodeSurvey(
-            classes.stream()
-                .map(type -> Objects.requireNonNull(classFiles.get(type.getName())))
-                .toList());
-    return new DescriptorBuilder(application.code().getSchema(), classes, code).buildDescriptor();
+    return new DescriptorBuilder(
+            application.code().getSchema(),
+            application.code().getClasses(),
+            CodeSurvey.of(application))
+        .buildDescriptor();
   }
 
   static boolean isCurrentFormat(byte[] bytes) {
-    return bytes[0] >= FORMAT_VERSION;
+    return bytes[0] >= FORMAT_VERSION && decode(bytes).queuedValues != null;
   }
 
   static SchemaDescriptor decode(byte[] bytes) {
@@ -92,7 +94,7 @@ final class SchemaDescriptor {
     List<StoredClass> classes =
         reader.readList(input -> StoredClass.readFrom(input, formatVersion));
     if (formatVersion == 1) {
-      return new SchemaDescriptor(classes, List.of(), false, StoredIdentities.EMPTY);
+      return new SchemaDescriptor(classes, List.of(), false, StoredIdentities.EMPTY, null);
     }
     List<StoredCall> calls = reader.readList(StoredCall::readFrom);
     boolean usesPriorityQueue = reader.readBoolean();
@@ -100,7 +102,11 @@ final class SchemaDescriptor {
     List<Drop> erasedFields = reader.readList(Drop::readFrom);
     SchemaDescriptor descriptor =
         new SchemaDescriptor(
-            classes, calls, usesPriorityQueue, StoredIdentities.readFrom(reader, formatVersion));
+            classes,
+            calls,
+            usesPriorityQueue,
+            StoredIdentities.readFrom(reader, formatVersion),
+            formatVersion >= 4 && reader.hasRemaining() ? QueuedValues.readFrom(reader) : null);
     descriptor.pendingDrops.addAll(pendingDrops);
     descriptor.erasedFields.addAll(erasedFields);
     return descriptor;
@@ -116,6 +122,9 @@ final class SchemaDescriptor {
             .writeList(pendingDrops, Drop::writeTo)
             .writeList(erasedFields, Drop::writeTo);
     identities.writeTo(writer);
+    if (queuedValues != null) {
+      queuedValues.writeTo(writer);
+    }
     return writer.toByteArray();
   }
 
@@ -127,10 +136,15 @@ final class SchemaDescriptor {
       byte @Nullable [] bytes, SchemaDescriptor running, int versionNumber) {
     SchemaDescriptor stored =
         bytes == null
-            ? new SchemaDescriptor(List.of(), List.of(), false, StoredIdentities.EMPTY)
+            ? new SchemaDescriptor(List.of(), List.of(), false, StoredIdentities.EMPTY, null)
             : decode(bytes);
     SchemaDescriptor upgraded =
         bytes == null || bytes[0] == 1 ? stored.completeFormatOne(running, versionNumber) : stored;
+    upgraded.queuedValues =
+        versionNumber > 1 ? running.getQueuedValues().withUnknownHistory() : running.queuedValues;
+    if (bytes != null && bytes[0] == FORMAT_VERSION) {
+      return upgraded;
+    }
     running.classes.forEach((name, declared) ->
         upgraded.classes.computeIfPresent(name, (_, type) -> type.withKeyUse(declared.keyUse())));
     // No earlier format records whether a deployment has made a class lose its identity.
@@ -156,7 +170,8 @@ final class SchemaDescriptor {
             running.classes.values(),
             Stream.concat(running.calls.values().stream(), followUps).toList(),
             running.usesPriorityQueue,
-            identities);
+            identities,
+            queuedValues);
     completed.mergeClasses(this, new DroppedNames(List.of(), this));
     return completed;
   }
@@ -172,7 +187,10 @@ final class SchemaDescriptor {
     DroppedNames drops = new DroppedNames(confirmations.droppedNames(), this);
     Problems problems =
         new Problems(drops, new DroppedNames("--reuse-stored", confirmations.reusedNames(), this));
-    classes.values().forEach(new CompatibilityCheck(this, next, problems)::checkClass);
+    classes
+        .values()
+        .forEach(
+            new CompatibilityCheck(this, next, codeChanges.classChanges(), problems)::checkClass);
     StoredIdentities previous =
         confirmations.reusedNames().contains(SharingCheck.IDENTITY_NAME)
             ? identities.withoutLostIdentity()
@@ -189,7 +207,13 @@ final class SchemaDescriptor {
             next.classes.values(),
             next.calls.values(),
             usesPriorityQueue || next.usesPriorityQueue,
-            previous.evolveTo(next.identities, lostClasses));
+            previous.evolveTo(next.identities, lostClasses),
+            getQueuedValues()
+                .evolveTo(
+                    next.getQueuedValues(),
+                    codeChanges.classChanges()::findNextLayout,
+                    new TypeCompatibility(this, next),
+                    problems));
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
     evolved.mergeClasses(this, drops);
@@ -227,7 +251,7 @@ final class SchemaDescriptor {
       if (successor != null && stored.status() != Status.DROPPED) {
         StoredClass merged = successor.mergeHistory(stored, droppedNames);
         classes.put(stored.storedName(), isDropped ? merged.toRemoved(true) : merged);
-      } else if (stored.use() == StoredClass.Use.STATE) {
+      } else {
         classes.put(stored.storedName(), stored.toRemoved(isDropped));
       }
     }
@@ -250,7 +274,7 @@ final class SchemaDescriptor {
             .map(type -> type.isContext() ? type.removeDroppedMembers() : type)
             .toList();
     SchemaDescriptor purged =
-        new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, identities);
+        new SchemaDescriptor(kept, calls.values(), usesPriorityQueue, identities, queuedValues);
     purged.erasedFields.addAll(erasedFields);
     for (Drop drop : pendingDrops) {
       if (drop.kind() == Drop.Kind.FIELD) {
@@ -307,7 +331,7 @@ final class SchemaDescriptor {
   /** Returns the fields of contexts that could hold contexts only before {@code running}. */
   private Stream<Drop> listFormerOwners(SchemaDescriptor running) {
     return running.classes.values().stream()
-        .filter(StoredClass::isContext)
+        .filter(declared -> declared.kind() == StoredClass.Kind.CONTEXT)
         .flatMap(declared -> {
           StoredClass stored = Objects.requireNonNull(classes.get(declared.storedName()));
           return declared.members().stream()
@@ -324,6 +348,14 @@ final class SchemaDescriptor {
 
   boolean usesPriorityQueue() {
     return usesPriorityQueue;
+  }
+
+  private QueuedValues getQueuedValues() {
+    return Objects.requireNonNull(queuedValues, "the descriptor's format was not upgraded");
+  }
+
+  Collection<StoredClass> getClasses() {
+    return classes.values();
   }
 
   StoredIdentities getIdentities() {

@@ -135,14 +135,19 @@ record StoredClass(
 
   /** Returns this class with the members that only {@code previous} has added as removed. */
   StoredClass mergeHistory(StoredClass previous, DroppedNames droppedNames) {
-    // Nothing stores a class that is only sent, and each StoredCall has the members of its own
-    // version.
+    // No purge reaches a class that is only sent.
     Stream<StoredMember> removed =
         previous.members.stream()
-            .filter(member -> previous.use == Use.STATE && findMember(member.storedName()) == null)
+            .filter(member -> findMember(member.storedName()) == null)
+            // The index of a constant is the ordinal that sorted keys store, until another takes
+            // it.
+            .filter(member ->
+                previous.keyUse != KeyUse.SORTED_KEY
+                    || previous.members.indexOf(member) >= members.size())
             .map(member ->
                 member.toRemoved(
                     kind != Kind.ENUM
+                        && previous.use == Use.STATE
                         && member.status() != Status.DROPPED
                         && droppedNames.matchName(storedName, member.displayName())));
     Stream<StoredMember> kept =

@@ -304,7 +304,8 @@ class SchemaDescriptorTest {
             List.of(Objects.requireNonNull(dropping.findClass("Price"))),
             List.of(),
             false,
-            dropping.getIdentities());
+            dropping.getIdentities(),
+            QueuedValues.EMPTY);
 
     SchemaDescriptor repeating = earlier.evolveTo(running, List.of());
     SchemaDescriptor finished = SchemaDescriptor.decode(repeating.finishPurge().encode());

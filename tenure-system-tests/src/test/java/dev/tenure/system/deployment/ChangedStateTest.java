@@ -74,7 +74,7 @@ class ChangedStateTest {
         compile(
             """
             List<Long> sizes; Pair<Long> pair;
-            boolean isClosed = false; long total = 0; String note = null; final int limit = 5;
+            boolean isClosed = false; long total = 0; String note = null; static final int limit = 5;
             final Map<String, Long> totals = new HashMap<>(16); final Set<String> tags = new TreeSet<>();
             { reset(); } void reset() { total = 0; } public void close() { isClosed = true; }
             public String describe() { return "" + isClosed + total + note + limit + totals + tags; }

@@ -405,7 +405,8 @@ class DroppedStateTest {
     second.deploy(
         cluster,
         deployment.isCompletedExceptionally() ? new String[] {"Badge.card"} : new String[0]);
-    first.deploy(cluster);
+    // The field has an initial value.
+    first.deploy(cluster, "Badge.card");
 
     String readBadges =
         "java.util.stream.IntStream.range(0, 400).mapToObj(index -> Ref.of(Badge.class, \"b\" + index)).map(badge -> { try { return client.call(badge, Badge::isEmpty) ? \"empty\" : \"filled\"; } catch (ContextNotFoundException e) { return \"absent\"; } }).toList()";

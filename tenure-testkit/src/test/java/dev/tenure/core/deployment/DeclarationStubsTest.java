@@ -3,19 +3,13 @@ package dev.tenure.core.deployment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tenure.Context;
 import dev.tenure.core.execution.VersionHistory;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.instrument.ApplicationLoader;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +58,8 @@ class DeclarationStubsTest {
   @ValueSource(strings = {"BASIC(Reminder::scheduleReminder)", "BASIC(new Reminder())"})
   void stubsKeepAFollowUpThatOnlyAnEnumConstantRefersTo(String constant) throws IOException {
     CodeBundle bundle =
-        compileSource(
+        SourceBundles.compileSource(
+            directory,
             """
             import dev.tenure.*;
             import java.util.function.Consumer;
@@ -107,7 +102,10 @@ class DeclarationStubsTest {
                 next,
                 Confirmations.ofDrops(droppedNames),
                 new CodeChanges(
-                    ParameterOrderCheck.EMPTY, List.of(), /* mayLackConstants= */ true));
+                    ParameterOrderCheck.EMPTY,
+                    ClassChanges.NONE,
+                    List.of(),
+                    /* mayLackConstants= */ true));
 
     assertThatThrownBy(() -> evolveDescriptor.apply(List.of("identity")))
         .hasMessageContaining("--drop Level.TOP");
@@ -116,7 +114,8 @@ class DeclarationStubsTest {
   }
 
   private CodeBundle compileConstant(int rank) throws IOException {
-    return compileSource(
+    return SourceBundles.compileSource(
+        directory,
         """
         @dev.tenure.Context public class Ledger {
           @dev.tenure.Id final String id;
@@ -168,31 +167,6 @@ class DeclarationStubsTest {
   }
 
   private CodeBundle compileBundle(Object[] bodies, String namesOption) throws IOException {
-    return compileSource(createSource(bodies), namesOption);
-  }
-
-  private CodeBundle compileSource(String sourceText, String namesOption) throws IOException {
-    Path source = Files.writeString(directory.resolve("Ledger.java"), sourceText);
-    String classPath = Context.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-    assertThat(
-            ToolProvider.getSystemJavaCompiler()
-                .run(
-                    null,
-                    null,
-                    null,
-                    "-proc:none",
-                    namesOption,
-                    "-cp",
-                    classPath,
-                    source.toString()))
-        .isZero();
-    Map<String, byte[]> classFiles = new TreeMap<>();
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.filter(file -> !file.equals(source)).toList()) {
-        classFiles.put(
-            file.getFileName().toString().replace(".class", ""), Files.readAllBytes(file));
-      }
-    }
-    return CodeBundle.of(classFiles);
+    return SourceBundles.compileSource(directory, createSource(bodies), namesOption);
   }
 }
