@@ -7,6 +7,7 @@ import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.refusal.RequiredRoles;
 import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
@@ -93,7 +94,11 @@ final class HandedRuns {
       contexts.add(claims);
     }
     return new RunResult.Planned(
-        new Footprint(contexts), reader.readBoolean(), reader.readBytes(), readReport(reader));
+        new Footprint(contexts),
+        reader.readBoolean(),
+        reader.readBytes(),
+        readReport(reader),
+        RequiredRoles.readRemaining(reader));
   }
 
   /** Returns a cursor at the claim for which the event is handed down, or null. */
@@ -183,6 +188,7 @@ final class HandedRuns {
     }
     writer.writeBoolean(run.isRejected()).writeBytes(run.result());
     writeReport(run.report(), writer);
+    run.requiredRoles().appendTo(writer);
     return writer.toByteArray();
   }
 

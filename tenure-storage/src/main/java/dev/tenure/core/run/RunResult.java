@@ -25,10 +25,6 @@ public sealed interface RunResult {
       this(footprint, isRejected, result, RunReport.EMPTY, RequiredRoles.NONE);
     }
 
-    public Planned(Footprint footprint, boolean isRejected, byte[] result, RunReport report) {
-      this(footprint, isRejected, result, report, RequiredRoles.NONE);
-    }
-
     public Planned withFootprint(Footprint newFootprint) {
       return new Planned(newFootprint, isRejected, result, report, requiredRoles);
     }
