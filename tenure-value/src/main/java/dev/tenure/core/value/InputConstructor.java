@@ -1,5 +1,8 @@
 package dev.tenure.core.value;
 
+import java.lang.invoke.MethodType;
+import dev.tenure.core.codec.ByteWriter;
+import java.util.stream.LongStream;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -161,16 +164,41 @@ final class InputConstructor {
     return sources[member.index()] == Source.DERIVED;
   }
 
+  /** Returns whether {@code member} is set after the construction. */
+  boolean isSettable(StructMembers.Member member) {
+    return sources[member.index()] == Source.SETTER || sources[member.index()] == Source.ASSIGNMENT;
+  }
+
+  /**
+   * Names the settable {@code members} that input cannot have, so that they keep what the class
+   * gives them. It uses the list of {@link StructMembers.Metadata#probeResult}, which earlier
+   * formats skip here, and returns the count of the entries that it has written.
+   */
+  static int writeHiddenMembers(List<StructMembers.Member> members, ByteWriter output) {
+    if (members.isEmpty()) {
+      return 0;
+    }
+    LongStream.concat(
+            LongStream.of(1), members.stream().mapToLong(each -> Integer.toUnsignedLong(each.id())))
+        .forEach(id ->
+            output
+                .writeInt(StructMembers.OBJECT_ID_MEMBER)
+                .writeByte(Tag.INTEGER)
+                .writeSignedVarLong(id));
+    return members.size() + 1;
+  }
+
   /** Reads what follows {@link Tag#INPUT_STRUCT}, and throws what the class's code throws. */
   Object readObject(ValueReader reader) {
     record Present(@Nullable Object value) {}
+    StructMembers.Metadata metadata = new StructMembers.Metadata();
     @Nullable Object[] values =
-        struct.readMembers(reader, codec -> new Present(reader.readValue(codec)));
+        struct.readMembers(reader, codec -> new Present(reader.readValue(codec)), metadata);
     for (StructMembers.Member member : struct.listMembers()) {
       int index = member.index();
       if (values[index] instanceof Present present) {
         values[index] = present.value();
-      } else if (isDerived(member)) {
+      } else if (isDerived(member) || (isSettable(member) && metadata.presentIndexes.get(index))) {
         values[index] = ABSENT;
       }
     }
@@ -202,10 +230,13 @@ final class InputConstructor {
     Object object = constructor.newInstance(arguments);
     for (StructMembers.Member member : declaredMembers) {
       Method setter = setters[member.index()];
-      if (sources[member.index()] == Source.SETTER && setter != null) {
-        setter.invoke(object, values[member.index()]);
-      } else if (sources[member.index()] == Source.ASSIGNMENT) {
-        member.field().set(object, values[member.index()]);
+      Object value = values[member.index()];
+      if (!isSettable(member) || value == ABSENT) {
+        continue;
+      } else if (setter == null) {
+        member.field().set(object, value);
+      } else if (value != null || !setter.getParameterTypes()[0].isPrimitive()) {
+        setter.invoke(object, value);
       }
     }
     for (StructMembers.Member member : struct.listMembers()) {
@@ -295,29 +326,70 @@ final class InputConstructor {
     } else if (setters[member.index()] != null) {
       return Source.SETTER;
     }
+    // A setter that cannot take the field's type may still guard the field.
+    return isAssignable(field) && (isAccessible(field, type) || listSetters(field).isEmpty())
+        ? Source.ASSIGNMENT
+        : Source.DERIVED;
+  }
+
+  private boolean isAssignable(Field field) {
     // Without a constructor that takes values, a class has no check for a field to bypass.
     boolean isOpen =
         !Modifier.isPrivate(field.getModifiers())
             && Arrays.stream(type.getDeclaredConstructors())
                 .allMatch(other -> other.getParameterCount() == 0);
-    return (isOpen || isAccessible(field, type)) && !Modifier.isFinal(field.getModifiers())
-        ? Source.ASSIGNMENT
-        : Source.DERIVED;
+    return (isOpen || isAccessible(field, type)) && !Modifier.isFinal(field.getModifiers());
   }
 
+  /** Even a hidden setter is used if the field would otherwise be assigned without its checks. */
   private @Nullable Method findSetter(Field field) {
-    String name =
-        "set" + Character.toUpperCase(field.getName().charAt(0)) + field.getName().substring(1);
-    for (Method method : field.getDeclaringClass().getDeclaredMethods()) {
-      if (method.getName().equals(name)
-          && List.of(method.getParameterTypes()).equals(List.of(field.getType()))
-          && !Modifier.isStatic(method.getModifiers())
-          && isAccessible(method, type)) {
-        method.setAccessible(true);
-        return method;
+    Class<?> boxedClass = box(field.getType());
+    Method setter =
+        listSetters(field).stream()
+            .filter(method ->
+                isAccessible(method, type) || (isAssignable(field) && !isAccessible(field, type)))
+            .filter(method -> box(method.getParameterTypes()[0]).isAssignableFrom(boxedClass))
+            .min(
+                Comparator.<Method, Boolean>comparing(
+                        method -> method.getParameterTypes()[0] != field.getType())
+                    .thenComparing(method -> box(method.getParameterTypes()[0]) != boxedClass)
+                    .thenComparing(Method::toString))
+            .orElse(null);
+    if (setter != null) {
+      setter.setAccessible(true);
+    }
+    return setter;
+  }
+
+  /** Returns the methods of the class and its superclasses that are named as its setter. */
+  private List<Method> listSetters(Field field) {
+    String name = field.getName();
+    // The setter of isGiven is setGiven, unless that belongs to another field.
+    String shortName = name.replaceFirst("^is(?=\\p{Lu})", "");
+    String alias = struct.listNames().stream().anyMatch(shortName::equalsIgnoreCase) ? name : shortName;
+    List<Method> setters = new ArrayList<>();
+    for (Class<?> owner = type; !ClassCatalog.isJdkClass(owner); owner = owner.getSuperclass()) {
+      Arrays.stream(owner.getDeclaredMethods())
+          .filter(method ->
+              method.getParameterCount() == 1
+                  && !Modifier.isStatic(method.getModifiers())
+                  && !method.isSynthetic()
+                  && (method.getName().equalsIgnoreCase("set" + name)
+                      || method.getName().equalsIgnoreCase("set" + alias)))
+          .forEach(setters::add);
+      if (owner != field.getDeclaringClass()
+          && Arrays.stream(owner.getDeclaredFields()).anyMatch(each -> each.getName().equals(name))) {
+        // These belong to another field of that name.
+        Class<?> otherOwner = owner;
+        boolean isHiding = field.getDeclaringClass().isAssignableFrom(owner);
+        setters.removeIf(method -> isHiding || method.getDeclaringClass() == otherOwner);
       }
     }
-    return null;
+    return setters;
+  }
+
+  private static Class<?> box(Class<?> type) {
+    return MethodType.methodType(type).wrap().returnType();
   }
 
   private long countSources(Source source) {

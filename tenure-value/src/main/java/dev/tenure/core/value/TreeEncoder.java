@@ -254,9 +254,20 @@ public final class TreeEncoder {
     List<InputMember> members =
         membersByStruct.computeIfAbsent(new StructKey(codec, type), this::resolveMembers);
     int countOffset = writer.output.writeByte(Tag.INPUT_STRUCT).getSize();
-    int writtenCount = 0;
+    InputConstructor constructor = codec.getInputConstructor();
+    List<StructMembers.Member> hidden =
+        members.stream()
+            .map(InputMember::member)
+            .filter(member ->
+                constructor.isSettable(member)
+                    && !names.inputNames().containsKey(member.field().getName()))
+            .toList();
+    int writtenCount = InputConstructor.writeHiddenMembers(hidden, writer.output);
     for (InputMember input : members) {
       StructMembers.Member member = input.member();
+      if (hidden.contains(member)) {
+        continue;
+      }
       String name = names.inputNames().get(member.field().getName());
       if (name == null || !tree.containsKey(name)) {
         if (name != null && names.requiredFields().contains(member.field().getName())) {
