@@ -12,7 +12,7 @@ That check grouped them by their parameter types in the context class, which is 
 
 ## Fix
 `AccessAnalysis` reads the class files, and gives each method of each context class one rule: the restrictions of all declarations that share a descriptor or a bridge.
-`Permissions` applies the rule of the target's class. Stored jars are thereby protected too. Spring's expressions admit only the admin token, and a new version with one is refused.
+`Permissions` applies the rule of the target's class. Kotlin's internal methods are known by their names, and its internal constructors by its metadata. Stored jars are thereby protected too. Spring's expressions admit only the admin token, and a new version with one is refused.
 
 ## Cost
 A call looks up its rule in two tables, in place of one annotation. Not measured.

@@ -10,6 +10,7 @@ Roles were checked only in a run, and the revocation only for a request without 
 
 ## Fix
 An outcome is stored with the roles that its method required, and each copy's token is checked when the copy is answered. A request that has waited is checked again when it starts.
+From version 9, a forbidden call does not bind its key, which another call could then not use.
 A look-up and a revoked token get `expired`, not a refusal, since that would deny an effect. [The decision](../access-rules.md) has the options.
 
 ## Cost

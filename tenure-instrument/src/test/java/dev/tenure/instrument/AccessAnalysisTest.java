@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.schema.AccessRule;
 import dev.tenure.core.schema.ClassModel;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.SimpleRemapper;
+import org.objectweb.asm.tree.ClassNode;
 
 class AccessAnalysisTest {
   /** These get the names of other libraries' annotations, whose classes the jar then lacks. */
@@ -126,6 +128,19 @@ class AccessAnalysisTest {
         .containsEntry("add$app()", "internal")
         .containsEntry("add()", "[]");
     assertThat(describeRules(loadApplication("jakarta", source))).containsEntry("add$app()", "[]");
+  }
+
+  @Test
+  void metadataOfKotlinTellsInternalConstructorsFromPublicOnes() throws IOException {
+    ClassNode regex = new ClassNode();
+    new ClassReader("kotlin.text.Regex").accept(regex, 0);
+
+    assertThat(regex.methods)
+        .filteredOn(method -> method.name.equals("<init>"))
+        .hasSizeGreaterThan(1)
+        .filteredOn(method -> KotlinVisibility.isInternal(regex, method))
+        .map(method -> method.desc)
+        .containsExactly("(Ljava/util/regex/Pattern;)V");
   }
 
   private static Map<String, String> describeRules(ApplicationCode code) {

@@ -9,6 +9,8 @@ import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.Schema;
+import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.value.ContextResolver;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -105,6 +107,19 @@ class JsonSettersTest {
     public void addLine(Line line) {}
   }
 
+  private static final ContextResolver NO_CONTEXTS =
+      new ContextResolver() {
+        @Override
+        public Object resolveContext(ContextKey key, Class<?> declaredType) {
+          throw new AssertionError("unexpected context " + key);
+        }
+
+        @Override
+        public ContextKey getContextKey(Object context) {
+          throw new AssertionError("unexpected context " + context);
+        }
+      };
+
   private final Schema schema = Schema.of(List.of(Desk.class, Form.class, Named.class, Line.class));
 
   @ParameterizedTest
@@ -139,6 +154,6 @@ class JsonSettersTest {
 
   private Object convertArgument(String methodName, String json) {
     Invocation call = JsonInvocations.parseCall(schema, "Desk/d", methodName, "[" + json + "]");
-    return schema.findMethod(call.methodId()).decodeArguments(call.arguments(), null)[0];
+    return schema.findMethod(call.methodId()).decodeArguments(call.arguments(), NO_CONTEXTS)[0];
   }
 }

@@ -5,6 +5,7 @@ import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.event.EventOutcome;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key has a sequence of <em>tries</em>, each with its own outcome unit. A try is admitted only
  * if every earlier one is stored as refused, so at most the last one commits. The tries expire
- * together, from the last to the first.
+ * together, from the last to the first. From cluster version 9, a forbidden call does not bind the
+ * key to its fingerprint.
  */
 final class OutcomeTable {
   /**
@@ -119,22 +121,28 @@ final class OutcomeTable {
 
   /**
    * Returns the key of the outcome that answers {@code request}: with an idempotency key, that of
-   * the first try which is not stored as a refusal of the same call.
+   * the first try which is not stored as a refusal of the same call, or of a forbidden one.
    */
-  byte[] selectOutcomeKey(Request request) {
+  byte[] selectOutcomeKey(Request request, int activeVersion) {
     byte[] key = OutcomeKeys.createKey(request.id());
     return request.id().isKeyed() && request.kind() != Request.Kind.PROBE
-        ? skipRefusedTries(key, request.id().fingerprint())
+        ? skipRefusedTries(
+            key, request.id().fingerprint(), activeVersion >= ClusterVersion.VERSION_9)
         : key;
   }
 
-  private byte[] skipRefusedTries(byte[] firstKey, KeyFingerprints call) {
+  private byte[] skipRefusedTries(byte[] firstKey, KeyFingerprints call, boolean skipsForbidden) {
     byte[] key = firstKey;
     for (int index = 1; index < MAX_TRY_COUNT; index++) {
       EventOutcome stored = findOutcome(key);
-      if (stored == null
-          || stored.status() != Reply.Status.REFUSED
-          || !call.matchesCall(stored.fingerprint())) {
+      if (stored == null || stored.status() != Reply.Status.REFUSED) {
+        break;
+      }
+      // A leader that has learned of version 9 sooner may have opened the next try.
+      if (!call.matchesCall(stored.fingerprint())
+          && !(stored.isForbidden()
+              && (skipsForbidden
+                  || findOutcome(OutcomeKeys.createTryKey(firstKey, index)) != null))) {
         break;
       }
       key = OutcomeKeys.createTryKey(firstKey, index);
@@ -391,7 +399,8 @@ final class OutcomeTable {
   }
 
   private void expireTries(byte[] firstKey) {
-    byte[] lastKey = skipRefusedTries(firstKey, RequestId.NO_FINGERPRINT);
+    byte[] lastKey =
+        skipRefusedTries(firstKey, RequestId.NO_FINGERPRINT, /* skipsForbidden= */ true);
     int lastIndex = OutcomeKeys.readTryIndex(lastKey, 0);
     if (lastIndex > 0 && leader.getAccessTable().isHeld(SystemContexts.OUTCOMES, lastKey)) {
       // A prepared try may commit, and only the refusals before it lead a later call to it.

@@ -107,7 +107,7 @@ public final class RequestAdmission {
     // Replies report whether the ticks are late.
     leader.requestTick();
     Request request = outcomes.resolveSubmissionTime(received);
-    byte[] outcomeKey = outcomes.selectOutcomeKey(request);
+    byte[] outcomeKey = outcomes.selectOutcomeKey(request, events.getActiveVersion());
     Refusal revocation = TokenCheck.findRevocation(client, leader.getStore());
     PendingRequest pending =
         new PendingRequest(
@@ -299,9 +299,16 @@ public final class RequestAdmission {
       reportMissingOutcome(pending);
     } else if (request.id().isKeyed() && isKeyRefused(pending)) {
       refuseKey(pending);
+    } else if (revocation != null) {
+      settlement.settleRequest(pending, EventOutcome.createRefusal(revocation), -1);
     } else if (request.kind() == Request.Kind.LOOK_UP) {
       EventOutcome previous = outcomes.findPreviousRefusal(pending.outcomeKey);
-      settlement.settleRequest(pending, previous == null ? LOOK_UP_REFUSAL : previous, -1);
+      settlement.settleRequest(
+          pending,
+          previous != null && request.id().matchesFingerprint(previous.fingerprint())
+              ? previous
+              : LOOK_UP_REFUSAL,
+          -1);
     } else if (request.kind() == Request.Kind.TIMED_OUT) {
       settlement.settleRequest(pending, DEADLINE_REFUSAL, -1);
     } else if (request.kind() == Request.Kind.SHED) {
@@ -321,8 +328,6 @@ public final class RequestAdmission {
                       + " bytes; the limit is "
                       + Request.MAX_PAYLOAD_BYTES)),
           -1);
-    } else if (revocation != null) {
-      settlement.settleRequest(pending, EventOutcome.createRefusal(revocation), -1);
     } else {
       pending.trace = leader.getEnvironment().tracer().startTrace(request.payload());
       pending.trace.enterPhase(Phase.QUEUEING);

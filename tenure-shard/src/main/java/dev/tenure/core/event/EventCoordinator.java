@@ -105,6 +105,10 @@ public final class EventCoordinator {
     return coordinator;
   }
 
+  public int getActiveVersion() {
+    return nodeState.getActiveVersion();
+  }
+
   public EventDiagnostics getDiagnostics() {
     return diagnostics;
   }

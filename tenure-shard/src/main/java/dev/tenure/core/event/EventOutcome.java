@@ -3,6 +3,7 @@ package dev.tenure.core.event;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.refusal.RequiredRoles;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
@@ -47,6 +48,11 @@ public record EventOutcome(
   /** Returns why the event was refused, or null if it was not. */
   public @Nullable Refusal findRefusal() {
     return status == Reply.Status.REFUSED ? Refusal.decode(body) : null;
+  }
+
+  public boolean isForbidden() {
+    Refusal refusal = findRefusal();
+    return refusal != null && refusal.cause() == RefusalCause.FORBIDDEN;
   }
 
   public EventOutcome withFingerprint(KeyFingerprints newFingerprint) {

@@ -14,6 +14,7 @@ import dev.tenure.client.SubscriptionException;
 import dev.tenure.client.Subscriptions;
 import dev.tenure.client.TenureClient;
 import dev.tenure.client.WatchListener;
+import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.listing.IndexQuery;
@@ -27,13 +28,18 @@ import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedClient;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +67,21 @@ class PermissionMatrixTest {
     @RolesAllowed("doctor")
     public int examine() {
       return ++visitCount;
+    }
+
+    @RolesAllowed("doctor")
+    public void countExamination() {
+      if (visitCount < 1_000) {
+        visitCount++;
+      }
+    }
+
+    public long examineSlowly() {
+      long sum = ++visitCount;
+      for (int step = 0; step < 100_000; step++) {
+        sum += step;
+      }
+      return sum;
     }
 
     @Internal
@@ -161,6 +182,54 @@ class PermissionMatrixTest {
         "admin doctor reader",
         each -> isCommitted(each.withIdempotencyKey("method").submit(PERSON, Person::examine)));
     assertThat(admin.call(PERSON, Person::examine)).isEqualTo(2);
+  }
+
+  @Test
+  void forbiddenCallDoesNotUseUpItsKey() {
+    for (String name : List.of("plain", "reader", "revoked")) {
+      TenureClient client = new TenureClient(connectionsByName.get(name)).withIdempotencyKey("key");
+      assertThat(cluster.await(client.submit(PATIENT, Person::visit)).toString())
+          .contains("forbidden");
+    }
+
+    assertThat(admin.withIdempotencyKey("key").call(PERSON, Person::examine)).isOne();
+    assertThat(admin.withIdempotencyKey("key").call(PERSON, Person::examine)).isOne();
+    assertThat(isCommitted(admin.withIdempotencyKey("key").submit(PATIENT, Person::visit)))
+        .isFalse();
+  }
+
+  @Test
+  void outcomesOfHandedDownEventsKeepTheirRoles() {
+    List<Integer> keys = IntStream.range(0, 300).boxed().toList();
+    keys.stream()
+        .map(key -> admin.withIdempotencyKey("k" + key).submit(PERSON, Person::countExamination))
+        .toList()
+        .forEach(call -> cluster.await(call).getOrThrow());
+    TenureClient plain = new TenureClient(connectionsByName.get("plain"));
+
+    assertThat(keys)
+        .noneMatch(key ->
+            isCommitted(
+                plain.withIdempotencyKey("k" + key).submit(PERSON, Person::countExamination)));
+  }
+
+  @Test
+  void queuedRequestDoesNotStartAfterItsRevocation() {
+    Set<Boolean> commits = new HashSet<>();
+    TenureClient doctor = new TenureClient(connectionsByName.get("doctor")).withShard(0);
+    TokenRegistry registry = cluster.addClient(Caller.ADMIN).getTokenRegistry();
+    cluster.getNodes().forEach(node -> node.setWorkerDuration(Duration.ofMillis(20)));
+    List<CompletableFuture<Outcome<Long>>> calls =
+        Stream.generate(() -> doctor.submit(PERSON, Person::examineSlowly)).limit(2_000).toList();
+
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.await(registry.editCallers(List.of(), List.of(DOCTOR)));
+    long startedCount = cluster.getCounters().get(RequestAdmission.STARTED_COUNTER_NAME);
+    calls.forEach(call -> commits.add(isCommitted(call)));
+
+    assertThat(commits).containsOnly(true, false);
+    assertThat(cluster.getCounters())
+        .containsEntry(RequestAdmission.STARTED_COUNTER_NAME, startedCount);
   }
 
   @Test

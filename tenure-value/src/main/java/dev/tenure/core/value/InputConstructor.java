@@ -1,8 +1,7 @@
 package dev.tenure.core.value;
 
-import java.lang.invoke.MethodType;
 import dev.tenure.core.codec.ByteWriter;
-import java.util.stream.LongStream;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,7 +233,8 @@ final class InputConstructor {
       Object value = values[member.index()];
       if (!isSettable(member) || value == ABSENT) {
         continue;
-      } else if (setter == null) {
+      }
+      if (setter == null) {
         member.field().set(object, value);
       } else if (value != null || !setter.getParameterTypes()[0].isPrimitive()) {
         setter.invoke(object, value);
@@ -366,7 +367,8 @@ final class InputConstructor {
     String name = field.getName();
     // The setter of isGiven is setGiven, unless that belongs to another field.
     String shortName = name.replaceFirst("^is(?=\\p{Lu})", "");
-    String alias = struct.listNames().stream().anyMatch(shortName::equalsIgnoreCase) ? name : shortName;
+    String alias =
+        struct.listNames().stream().anyMatch(shortName::equalsIgnoreCase) ? name : shortName;
     List<Method> setters = new ArrayList<>();
     for (Class<?> owner = type; !ClassCatalog.isJdkClass(owner); owner = owner.getSuperclass()) {
       Arrays.stream(owner.getDeclaredMethods())
@@ -378,7 +380,8 @@ final class InputConstructor {
                       || method.getName().equalsIgnoreCase("set" + alias)))
           .forEach(setters::add);
       if (owner != field.getDeclaringClass()
-          && Arrays.stream(owner.getDeclaredFields()).anyMatch(each -> each.getName().equals(name))) {
+          && Arrays.stream(owner.getDeclaredFields())
+              .anyMatch(each -> each.getName().equals(name))) {
         // These belong to another field of that name.
         Class<?> otherOwner = owner;
         boolean isHiding = field.getDeclaringClass().isAssignableFrom(owner);
