@@ -230,6 +230,22 @@ public class University {
     }
   }
 
+  /**
+   * Records an enrollment of a changed catalog, without changing the version. Returns false, and
+   * changes nothing, if the student has made a request, which may have dropped it. Idempotent.
+   */
+  public boolean tryImportEnrollment(Student student, Section section) {
+    CatalogImport.requireComplete(isImporting);
+    Student.Schedule schedule = student.getSchedule();
+    if (schedule.sectionIds().contains(section.getId())) {
+      return true;
+    } else if (schedule.version() > 0) {
+      return false;
+    }
+    addEnrollment(student, section);
+    return true;
+  }
+
   /** Admits many students in one event. Idempotent. */
   public void admitStudents(List<Admission> admissions) {
     requireImportIncomplete();

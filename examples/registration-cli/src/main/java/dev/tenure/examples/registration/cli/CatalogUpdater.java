@@ -1,5 +1,6 @@
 package dev.tenure.examples.registration.cli;
 
+import org.jspecify.annotations.Nullable;
 import static dev.tenure.examples.registration.cli.Importer.IMPORT;
 import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
 import static dev.tenure.examples.registration.cli.Operation.asDepartment;
@@ -42,7 +43,8 @@ import java.util.function.Function;
  * the live state, so a run after an interruption applies what is left.
  *
  * <p>Each change is one event. It does not apply a limit below the enrollments, a removal, a
- * changed meeting time, credit count or owner, or a change of an existing student. A catalog that
+ * changed meeting time, credit count or owner, a change of an existing student, or an
+ * enrollment of one who has made a request. A catalog that
  * shares no department with the cluster is refused.
  */
 final class CatalogUpdater {
@@ -240,30 +242,45 @@ final class CatalogUpdater {
         report.addOmitted("a student's departments", row.id());
       }
     }
-    updateEnrollments(storedIds, schedules);
+    updateEnrollments(schedules);
   }
 
-  private void updateEnrollments(
-      Set<String> storedStudentIds, Map<String, Student.Schedule> schedules) {
+  /** A student with version 0 has made no request, so all enrollments came from a catalog. */
+  private void updateEnrollments(Map<String, Student.Schedule> schedules) {
+    Set<String> listedIds = new HashSet<>();
     for (EnrollmentRow row : catalog.enrollments()) {
       String id = row.studentId() + " in " + row.sectionId();
-      if (!storedStudentIds.contains(row.studentId())) {
+      listedIds.add(id);
+      if (!Objects.requireNonNull(schedules.get(row.studentId()))
+          .sectionIds()
+          .contains(row.sectionId())) {
         submitChange(
-            "new student's enrollment",
+            "new enrollment",
             id,
             keyed ->
                 keyed.submit(
                     UNIVERSITY,
-                    University::enroll,
+                    University::tryImportEnrollment,
                     asStudent(row.studentId()),
-                    asSection(row.sectionId())));
-      } else if (!Objects.requireNonNull(schedules.get(row.studentId()))
-          .sectionIds()
-          .contains(row.sectionId())) {
-        report.addOmitted("enrollment of an existing student, who may have dropped it", id);
+                    asSection(row.sectionId())),
+            isApplied ->
+                isApplied ? null : "enrollment of an existing student, who may have dropped it");
       }
     }
     pipeline.awaitCompletion();
+    schedules.forEach((studentId, schedule) -> {
+      for (String sectionId : schedule.sectionIds()) {
+        String id = studentId + " in " + sectionId;
+        if (listedIds.contains(id)) {
+          continue;
+        }
+        if (schedule.version() == 0 && !listedIds.isEmpty()) {
+          report.addOmitted("removed enrollment", id);
+        } else {
+          report.addUncomparedEnrollment();
+        }
+      }
+    });
   }
 
   private Set<String> readStudentIds(List<String> departmentIds) {
@@ -297,9 +314,17 @@ final class CatalogUpdater {
     return values;
   }
 
-  /** Runs a change at most once, and reports it as omitted if the application rejects it. */
   private <R> void submitChange(
       String change, String id, Function<TenureClient, CompletableFuture<Outcome<R>>> request) {
+    submitChange(change, id, request, _ -> null);
+  }
+
+  /**
+   * Runs a change at most once. Reports it as omitted if the application rejects it, or if {@code
+   * findOmission} describes its result.
+   */
+  private <R> void submitChange(
+      String change, String id, Function<TenureClient, CompletableFuture<Outcome<R>>> request, Function<R, @Nullable String> findOmission) {
     TenureClient keyed = client.withIdempotencyKey(UUID.randomUUID().toString());
     pipeline.submit(
         () -> request.apply(keyed),
@@ -314,8 +339,12 @@ final class CatalogUpdater {
                         : cause.getClass().getSimpleName()),
                 id);
           } else {
-            var _ = outcome.getOrThrow();
-            report.addApplied(change);
+            String omission = findOmission.apply(outcome.getOrThrow());
+            if (omission == null) {
+              report.addApplied(change);
+            } else {
+              report.addOmitted(omission, id);
+            }
           }
         });
   }

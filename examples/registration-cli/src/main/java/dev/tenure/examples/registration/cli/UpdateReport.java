@@ -13,6 +13,7 @@ final class UpdateReport {
 
   private final Map<String, Integer> appliedCounts = new TreeMap<>();
   private final Map<String, SortedSet<String>> omittedIds = new TreeMap<>();
+  private int uncomparedCount;
 
   synchronized void addApplied(String change) {
     appliedCounts.merge(change, 1, Integer::sum);
@@ -20,6 +21,11 @@ final class UpdateReport {
 
   synchronized void addOmitted(String change, String id) {
     omittedIds.computeIfAbsent(change, _ -> new TreeSet<>()).add(id);
+  }
+
+  /** Counts an enrollment of which it is unknown whether an earlier catalog listed it. */
+  synchronized void addUncomparedEnrollment() {
+    uncomparedCount++;
   }
 
   synchronized boolean isComplete() {
@@ -35,6 +41,9 @@ final class UpdateReport {
           "not applied: %s (%,d): %s%s%n",
           change, ids.size(), String.join(", ", listed), listed.size() < ids.size() ? ", ..." : "");
     });
+    if (uncomparedCount > 0) {
+      out.printf("not compared: enrollment that the catalog does not list (%,d)%n", uncomparedCount);
+    }
     if (!isComplete()) {
       throw new InputException(
           "the cluster still differs from the catalog in the lines marked 'not applied'");

@@ -61,9 +61,9 @@ class CatalogUpdaterTest {
             "applied: department name (1)",
             "applied: new course (1)",
             "applied: new department (1)",
+            "applied: new enrollment (1)",
             "applied: new section (2)",
             "applied: new student (1)",
-            "applied: new student's enrollment (1)",
             "applied: quota (1)",
             "applied: section capacity (1)",
             "The cluster matches the catalog.");
@@ -81,15 +81,24 @@ class CatalogUpdaterTest {
   @ValueSource(ints = {5, 9, 10, 11, 14, 24, 26, 41, 44, 48, 49})
   void interruptedUpdateResumes(int requestCount) throws IOException {
     extendCatalog();
-    Files.delete(catalogDirectory.resolve("enrollments.csv"));
     assertThatThrownBy(() ->
             updateCatalog(new TenureClient(new InterruptibleConnection(cluster, requestCount))))
         .isInstanceOf(CancellationException.class);
 
     updateCatalog(client);
-    enroll("s5", "painting-1");
+    assertThatThrownBy(() -> enroll("s5", "painting-1")).hasMessage("ALREADY_ENROLLED");
     enroll("s5", "algebra-3");
     checkExport();
+  }
+
+  @Test
+  void removedEnrollmentIsNamed() throws IOException {
+    replaceText("enrollments.csv", "s1,algebra-1", "s2,algebra-2");
+
+    assertThatThrownBy(() -> updateCatalog(client)).isInstanceOf(InputException.class);
+    assertThat(output.toString().lines())
+        .containsExactly(
+            "applied: new enrollment (1)", "not applied: removed enrollment (1): s1 in algebra-1");
   }
 
   @Test
@@ -120,7 +129,8 @@ class CatalogUpdaterTest {
             "not applied: quota, BELOW_ENROLLMENT (1): physics",
             "not applied: removed section (1): thesis-1",
             "not applied: removed student (1): s4",
-            "not applied: section capacity, BELOW_ENROLLMENT (1): algebra-2");
+            "not applied: section capacity, BELOW_ENROLLMENT (1): algebra-2",
+            "not compared: enrollment that the catalog does not list (2)");
     assertThat(createUpdater(client).isCatalogChanged()).isTrue();
   }
 
