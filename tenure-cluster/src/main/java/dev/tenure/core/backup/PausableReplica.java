@@ -50,6 +50,11 @@ final class PausableReplica implements Replica {
     delegate.resignLeadership();
   }
 
+  @Override
+  public boolean isLogFull() {
+    return delegate.isLogFull();
+  }
+
   boolean isPaused() {
     return pauseTimer != null;
   }

@@ -72,6 +72,8 @@ public final class SharedLog {
   private @Nullable Segment currentSegment;
   private @Nullable IOException lastFailure;
   private boolean needsSummary;
+  private long maxLiveBytes = Long.MAX_VALUE;
+  private boolean isFull;
 
   /**
    * Whether the boot marker and the witness stay as they were found. They may name a frame of a
@@ -180,6 +182,7 @@ public final class SharedLog {
   /** Declares that, given the records so far, recovery needs no frame before {@code sequence}. */
   public void releaseFramesBefore(long sequence) {
     firstLiveSequence = Math.max(firstLiveSequence, sequence);
+    updateIsFull();
     if (hasDamage() && firstLiveSequence >= damageEndSequence) {
       scheduleWrite();
     }
@@ -234,6 +237,21 @@ public final class SharedLog {
   /** Returns whether so much awaits the disk that callers should add only what they cannot drop. */
   public boolean isBacklogged() {
     return openBatch.bytes.getSize() > MAX_BACKLOG_BYTES;
+  }
+
+  /** Sets the size from which {@link #isFull} holds. */
+  public void setMaxLiveBytes(long maxLiveBytes) {
+    this.maxLiveBytes = maxLiveBytes;
+    updateIsFull();
+  }
+
+  /** Returns whether writers must wait for compaction, which would otherwise lose its disk space. */
+  public boolean isFull() {
+    return isFull;
+  }
+
+  private void updateIsFull() {
+    isFull = getLiveBytes() >= maxLiveBytes;
   }
 
   public DiskHealth getHealth() {
@@ -304,6 +322,7 @@ public final class SharedLog {
     ByteWriter bytes = sealedBatch.bytes;
     if (currentSegment == null || !hasSpace(currentSegment, bytes.getSize())) {
       currentSegment = segments.takeSegment();
+      updateIsFull();
     }
     Segment segment = currentSegment;
     if (segment == null) {

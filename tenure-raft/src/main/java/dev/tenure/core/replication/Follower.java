@@ -174,6 +174,7 @@ final class Follower {
 
   private boolean isBacklogged() {
     return group.host.sharedLog().isBacklogged()
+        || group.host.sharedLog().isFull()
         || ((group.applier.isRestoring() || group.applier.isEntryPartlyApplied())
             && group.applier.getUnappliedBytes() > APPLY_BATCH_BYTES
             && group.host.sumBytes(replica -> replica.applier.getUnappliedBytes())

@@ -268,6 +268,11 @@ final class Leader implements Replica {
 
   /** Tells the followers, which may still hear this node although it cannot hear them. */
   @Override
+  public boolean isLogFull() {
+    return group.host.sharedLog().isFull();
+  }
+
+  @Override
   public void resignLeadership() {
     links.forEach(link -> group.sendMessage(link.getAddress(), new Resignation(false)));
     group.becomeLeaderless();

@@ -20,6 +20,12 @@ final class LogCompactor {
   /** The log may grow to this multiple of the snapshots' size, which bounds write amplification. */
   private static final int LOG_TO_SNAPSHOT_RATIO = 3;
 
+  /**
+   * Compaction starts by 1.5 times this share of the log's maximum, and so has reached its full
+   * speed at three quarters of it.
+   */
+  private static final int MAX_LOG_TO_LIMIT_RATIO = 4;
+
   /** A chunk of this size takes the loop about 0.2 ms. */
   private static final int MIN_CHUNK_BYTES = 16 << 10;
 
@@ -47,6 +53,7 @@ final class LogCompactor {
   private final HostServices host;
   private final Collection<RaftGroup> groups;
   private final long minLogBytes;
+  private final long maxLimitBytes;
 
   /** Differs between nodes, so that equally loaded ones do not take their snapshots together. */
   private final double limitFactor;
@@ -56,10 +63,12 @@ final class LogCompactor {
   private int ticksSinceFailure;
 
   /** {@code groups} is a live view of the hosted replicas. */
-  LogCompactor(HostServices host, Collection<RaftGroup> groups, long minLogBytes) {
+  LogCompactor(HostServices host, Collection<RaftGroup> groups, ReplicationOptions options) {
     this.host = host;
     this.groups = groups;
-    this.minLogBytes = minLogBytes;
+    maxLimitBytes = options.getMaxLogBytes() / MAX_LOG_TO_LIMIT_RATIO;
+    minLogBytes = Math.min(options.minLogBytes(), maxLimitBytes);
+    host.sharedLog().setMaxLiveBytes(options.getMaxLogBytes());
     limitFactor = host.environment().random().nextDouble(1, 1.5);
   }
 
@@ -141,7 +150,7 @@ final class LogCompactor {
       SnapshotFile snapshot = group.store.getCheckpoint().snapshot();
       snapshotBytes += snapshot == null ? 0 : snapshot.sizeBytes();
     }
-    return limitFactor * Math.max(minLogBytes, LOG_TO_SNAPSHOT_RATIO * snapshotBytes);
+    return limitFactor * Math.clamp(LOG_TO_SNAPSHOT_RATIO * snapshotBytes, minLogBytes, maxLimitBytes);
   }
 
   private void moveCheckpoint(RaftGroup group) {

@@ -78,7 +78,7 @@ final class RaftHost implements ReplicationHost {
     registerGauge("replication.lagging_replicas", ReplicaMonitor::isLagging);
     registerGauge("replication.under_replicated_shards", ReplicaMonitor::lacksVoter);
     environment.counters().registerGauge("replication.cached_bytes", this::sumCachedBytes);
-    compactor = new LogCompactor(getServices(), groups.values(), options.minLogBytes());
+    compactor = new LogCompactor(getServices(), groups.values(), options);
     scheduleTick(compactor, new Scrubber(getServices(), groups.values()));
   }
 

@@ -16,6 +16,11 @@ public interface Replica {
    */
   void confirmLeadership(Runnable callback);
 
+  /** Returns whether new writes must be refused until this node has compacted its log. */
+  default boolean isLogFull() {
+    return false;
+  }
+
   /**
    * Ends this term's leadership, which causes an election. Calls {@link
    * StateMachine#onLeadershipLost} before it returns, so it must run in a task of its own.

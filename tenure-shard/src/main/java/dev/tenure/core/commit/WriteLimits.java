@@ -75,6 +75,13 @@ public final class WriteLimits {
               + leader.getShard()
               + " has reached its storage limit; delete data, add nodes or give them more memory");
     }
+    if (leader.getLog().isFull() && countWrittenBytes(contexts, leader.borrowCursor()) > 0) {
+      leader.incrementCounter("log.full_refusals");
+      return RefusalCause.MEMORY.createRefusal(
+          "overloaded: the log of the leader of shard "
+              + leader.getShard()
+              + " takes half of its disk until it is compacted");
+    }
     Refusal backlogRefusal = leader.partitions.findRefusal(contexts);
     if (backlogRefusal != null) {
       return backlogRefusal;

@@ -404,6 +404,11 @@ public final class ShardLog {
     }
   }
 
+  /** Returns whether new writes must be refused until this node has compacted its log. */
+  public boolean isFull() {
+    return replica.isLogFull();
+  }
+
   private void appendEntry(Entry entry) {
     entry.buffers.lastWrite.close();
     entry.buffers.writes.appendTo(replica);

@@ -1,5 +1,11 @@
 package dev.tenure.system.disk;
 
+import dev.tenure.client.TenureClient;
+import dev.tenure.client.Outcome;
+import java.util.stream.IntStream;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
@@ -28,6 +34,40 @@ class SmallDiskTest {
       cluster.getClient().call(document, Document::replaceText, 100_000 + index);
     }
 
+    assertFilesFit(cluster, diskBytes);
+  }
+
+  /** The data is large against the minimum of the log, and compaction is slower than the writers. */
+  @Test
+  void writersSlowDownBeforeTheDocumentedDiskSizeFills() {
+    int documentCount = 100;
+    int documentBytes = 10_000;
+    long diskBytes = 7L * documentCount * documentBytes;
+    CodeBundle bundle = CodeBundle.of(ApplicationJars.readClassFiles(Document.class));
+    ReplicationOptions options = new ReplicationOptions(64 << 10, 256 << 10, 1 << 20);
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(() -> ApplicationJars.createRunner(bundle))
+            .configureNodes(config -> config.setReplicationOptions(options.fitToDisk(diskBytes)))
+            .start();
+    TenureClient client = cluster.getClient().withRetries(Duration.ofSeconds(30));
+    List<Ref<Document>> documents =
+        IntStream.range(0, documentCount)
+            .mapToObj(index -> client.<Document, String>create(Document::new, "d" + index))
+            .toList();
+
+    for (int round = 0; round < 40; round++) {
+      int length = documentBytes - round;
+      for (int start = 0; start < documentCount; start += 20) {
+        documents.subList(start, start + 20).stream()
+            .map(document -> client.submit(document, Document::replaceText, length))
+            .toList()
+            .forEach(call -> assertThat(cluster.await(call)).isInstanceOf(Outcome.Committed.class));
+      }
+      assertFilesFit(cluster, diskBytes);
+    }
+  }
+
+  private static void assertFilesFit(SimulatedCluster cluster, long diskBytes) {
     for (SimulatedNode node : cluster.getNodes()) {
       SimulatedDisk disk = node.getDisk();
       assertThat(disk.listFiles().stream().mapToLong(file -> disk.getContents(file).length).sum())
