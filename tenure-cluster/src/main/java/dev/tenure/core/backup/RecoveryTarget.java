@@ -1,5 +1,7 @@
 package dev.tenure.core.backup;
 
+import dev.tenure.core.environment.Counters;
+import dev.tenure.core.partition.PartitionLog;
 import dev.tenure.core.backup.DroppedStateEraser.Erasure;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
@@ -88,6 +90,12 @@ public final class RecoveryTarget {
 
   /** Returns the keys of the shard's counter shares. */
   public static final String LIST_SHARES = "recovery-list-shares";
+
+  /** Returns the units of the shard's subscriptions. Since version 9. */
+  public static final String LIST_SUBSCRIPTIONS = "recovery-list-subscriptions";
+
+  /** Takes such units, and gives a fenced shard exactly those subscriptions. Since version 9. */
+  public static final String REPLACE_SUBSCRIPTIONS = "recovery-replace-subscriptions";
 
   /** Takes the generation that was reconciled, ends the fence, and deletes the stored report. */
   public static final String FINISH = "recovery-finish";
@@ -333,6 +341,21 @@ public final class RecoveryTarget {
     readFencedShards(arguments);
     List<Unit> shares = store.getAllUnits(SystemContexts.SHARES);
     return writer -> writer.writeList(shares, (share, _) -> writer.writeRaw(share.key()));
+  }
+
+  Message handleListSubscriptions(ByteReader arguments) {
+    readFencedShards(arguments);
+    List<Unit> subscriptions = store.getAllUnits(SystemContexts.SUBSCRIPTIONS);
+    return writer -> writer.writeList(subscriptions, Unit::writeTo);
+  }
+
+  Message handleReplaceSubscriptions(ByteReader arguments) {
+    if (!readFencedShards(arguments).contains(shard)) {
+      throw new IllegalArgumentException("shard " + shard + " serves its subscriptions");
+    }
+    new PartitionLog(log, layouts.get().hashShardCount(), new Counters())
+        .replaceSubscriptions(arguments.readList(Unit::readFrom));
+    return _ -> {};
   }
 
   Message handleFinish(ByteReader arguments) {

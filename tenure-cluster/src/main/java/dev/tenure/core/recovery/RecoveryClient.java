@@ -1,5 +1,6 @@
 package dev.tenure.core.recovery;
 
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Inspection;
@@ -83,6 +84,9 @@ public final class RecoveryClient {
     RecoverySession session = new RecoverySession(connection, layout, generationsByFencedShard);
     session.repeatCommand(RecoveryTarget.DROP_COPIES, session.listShards(), _ -> {});
     TokenRepair.repairTokens(session, inspectShards());
+    if (activeVersion >= ClusterVersion.VERSION_9) {
+      SubscriptionRepair.repairSubscriptions(session);
+    }
     new VersionRepair(session).repairVersions();
     for (Finding finding : new PartialEventAudit(session).findPartialEvents()) {
       if (!reportedFindings.contains(finding)) {

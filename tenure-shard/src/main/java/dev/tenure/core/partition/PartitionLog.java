@@ -1,5 +1,7 @@
 package dev.tenure.core.partition;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Counters;
@@ -101,6 +103,29 @@ public final class PartitionLog {
         partition.discardedCount() + start.sequence() - partition.start().sequence();
     writePartition(topic, new PartitionRecord(start, end, partition.maxOffset(), discardedCount));
     appendListener.accept(topic);
+  }
+
+  /**
+   * Makes the subscriptions those of {@code units}, which another partition stores. One that is new
+   * here gets every message that this partition has.
+   */
+  public void replaceSubscriptions(List<Unit> units) {
+    Set<SubscriptionName> names = new HashSet<>();
+    for (Unit unit : units) {
+      SubscriptionName name = SubscriptionName.readFrom(new ByteReader(unit.key()));
+      names.add(name);
+      if (reader.findSubscription(name) == null) {
+        Position start = reader.readPartition(name.topic()).start();
+        writeSubscription(
+            name, SubscriptionRecord.decode(unit.value()).withPosition(start).withLease(0, 0));
+      }
+    }
+    for (Unit unit : log.getStore().getAllUnits(SystemContexts.SUBSCRIPTIONS)) {
+      SubscriptionName name = SubscriptionName.readFrom(new ByteReader(unit.key()));
+      if (!names.contains(name)) {
+        writeSubscription(name, null);
+      }
+    }
   }
 
   /** Stores a change of the lease alone. */

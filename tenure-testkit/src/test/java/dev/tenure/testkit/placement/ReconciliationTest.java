@@ -1,5 +1,11 @@
 package dev.tenure.testkit.placement;
 
+import dev.tenure.core.topic.PartitionBacklog;
+import dev.tenure.core.topic.TopicResponse;
+import dev.tenure.core.topic.TopicRequest;
+import dev.tenure.client.Subscriptions;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
 import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +56,34 @@ class ReconciliationTest {
     client.call(registry, Registry::addName, NAME);
 
     assertThat(containsName(registry, reader)).isTrue();
+  }
+
+  @Test
+  void recoveredPartitionGetsTheSubscriptionsOfTheOthers() {
+    Subscriptions subscriptions = client.getSubscriptions();
+    subscriptions.createSubscription("orders", "deleted");
+
+    recoverWithout(() -> {
+      subscriptions.createSubscription("orders", "billing", 2);
+      subscriptions.createSubscription("orders", "mailer", 4);
+      subscriptions.deleteSubscription("orders", "deleted");
+    });
+
+    Map<String, Long> partitionLimits = new HashMap<>();
+    cluster
+        .await(listBacklogs(RECOVERED_SHARD))
+        .forEach(backlog -> partitionLimits.put(backlog.subscription(), backlog.maxBytes()));
+    assertThat(partitionLimits).isEqualTo(Map.of("billing", 1L << 20, "mailer", 2L << 20));
+  }
+
+  private CompletableFuture<List<PartitionBacklog>> listBacklogs(int partition) {
+    CompletableFuture<TopicResponse> response = new CompletableFuture<>();
+    cluster
+        .getClients()
+        .getFirst()
+        .useTopicClient(
+            topics -> topics.sendRequest(partition, new TopicRequest.ListBacklogs(), response::complete));
+    return response.thenApply(received -> ((TopicResponse.Backlogs) received).backlogs());
   }
 
   @Test
