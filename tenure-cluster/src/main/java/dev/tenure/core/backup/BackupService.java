@@ -115,8 +115,12 @@ public final class BackupService {
                 (term, input) -> term.recovery.handleCountCommits(input)),
             Map.entry(
                 RecoveryTarget.LIST_SHARES, (term, input) -> term.recovery.handleListShares(input)),
-            Map.entry(RecoveryTarget.LIST_SUBSCRIPTIONS, (term, input) -> term.recovery.handleListSubscriptions(input)),
-            Map.entry(RecoveryTarget.REPLACE_SUBSCRIPTIONS, (term, input) -> term.recovery.handleReplaceSubscriptions(input)),
+            Map.entry(
+                RecoveryTarget.LIST_SUBSCRIPTIONS,
+                (term, input) -> term.recovery.handleListSubscriptions(input)),
+            Map.entry(
+                RecoveryTarget.REPLACE_SUBSCRIPTIONS,
+                (term, input) -> term.recovery.handleReplaceSubscriptions(input)),
             Map.entry(
                 RecoveryTarget.READ_RING, (term, input) -> term.recovery.handleReadRing(input)),
             Map.entry(

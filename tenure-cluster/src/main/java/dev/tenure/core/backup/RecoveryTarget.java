@@ -1,14 +1,14 @@
 package dev.tenure.core.backup;
 
-import dev.tenure.core.environment.Counters;
-import dev.tenure.core.partition.PartitionLog;
 import dev.tenure.core.backup.DroppedStateEraser.Erasure;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.CommitHistory;
 import dev.tenure.core.commit.RecoveryMarker;
+import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.Generations;
+import dev.tenure.core.partition.PartitionLog;
 import dev.tenure.core.request.TokenList;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;

@@ -1,6 +1,5 @@
 package dev.tenure.core.recovery;
 
-import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.backup.ClusterConnection;
 import dev.tenure.core.backup.RecoveryTarget;
 import dev.tenure.core.backup.RecoveryTarget.Inspection;
@@ -10,6 +9,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.execution.IndexStates;
 import dev.tenure.core.map.ClusterMap;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.node.ClusterCommands;
 import dev.tenure.core.recovery.PartialEventReport.Finding;
 import dev.tenure.core.unit.ContextKey;

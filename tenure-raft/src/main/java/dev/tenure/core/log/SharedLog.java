@@ -245,7 +245,9 @@ public final class SharedLog {
     updateIsFull();
   }
 
-  /** Returns whether writers must wait for compaction, which would otherwise lose its disk space. */
+  /**
+   * Returns whether writers must wait for compaction, which would otherwise lose its disk space.
+   */
   public boolean isFull() {
     return isFull;
   }

@@ -150,7 +150,8 @@ final class LogCompactor {
       SnapshotFile snapshot = group.store.getCheckpoint().snapshot();
       snapshotBytes += snapshot == null ? 0 : snapshot.sizeBytes();
     }
-    return limitFactor * Math.clamp(LOG_TO_SNAPSHOT_RATIO * snapshotBytes, minLogBytes, maxLimitBytes);
+    return limitFactor
+        * Math.clamp(LOG_TO_SNAPSHOT_RATIO * snapshotBytes, minLogBytes, maxLimitBytes);
   }
 
   private void moveCheckpoint(RaftGroup group) {

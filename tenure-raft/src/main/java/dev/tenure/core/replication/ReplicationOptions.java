@@ -9,7 +9,8 @@ package dev.tenure.core.replication;
  * @param entryCacheBytes the memory for applied entries that a lagging follower may still need
  * @param diskBytes how much the log and the snapshots can total
  */
-public record ReplicationOptions(int segmentBytes, long minLogBytes, long entryCacheBytes, long diskBytes) {
+public record ReplicationOptions(
+    int segmentBytes, long minLogBytes, long entryCacheBytes, long diskBytes) {
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(4 << 20, 64 << 20, 16 << 20);
 

@@ -1,7 +1,5 @@
 package dev.tenure.core.partition;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Counters;
@@ -16,8 +14,10 @@ import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,20 +1,20 @@
 package dev.tenure.system.disk;
 
-import dev.tenure.client.TenureClient;
-import dev.tenure.client.Outcome;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
+import dev.tenure.client.Outcome;
+import dev.tenure.client.TenureClient;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.system.deployment.ApplicationJars;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,7 +37,9 @@ class SmallDiskTest {
     assertFilesFit(cluster, diskBytes);
   }
 
-  /** The data is large against the minimum of the log, and compaction is slower than the writers. */
+  /**
+   * The data is large against the minimum of the log, and compaction is slower than the writers.
+   */
   @Test
   void writersSlowDownBeforeTheDocumentedDiskSizeFills() {
     int documentCount = 100;

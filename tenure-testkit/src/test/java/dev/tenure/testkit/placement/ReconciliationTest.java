@@ -1,21 +1,19 @@
 package dev.tenure.testkit.placement;
 
-import dev.tenure.core.topic.PartitionBacklog;
-import dev.tenure.core.topic.TopicResponse;
-import dev.tenure.core.topic.TopicRequest;
-import dev.tenure.client.Subscriptions;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
 import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
+import dev.tenure.client.Subscriptions;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.hook.ApplicationCode;
 import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.recovery.Damage;
+import dev.tenure.core.topic.PartitionBacklog;
+import dev.tenure.core.topic.TopicRequest;
+import dev.tenure.core.topic.TopicResponse;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.instrument.ApplicationLoader;
@@ -24,8 +22,10 @@ import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.placement.StandingAccessTest.Registry;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,8 +81,8 @@ class ReconciliationTest {
     cluster
         .getClients()
         .getFirst()
-        .useTopicClient(
-            topics -> topics.sendRequest(partition, new TopicRequest.ListBacklogs(), response::complete));
+        .useTopicClient(topics ->
+            topics.sendRequest(partition, new TopicRequest.ListBacklogs(), response::complete));
     return response.thenApply(received -> ((TopicResponse.Backlogs) received).backlogs());
   }
 

@@ -1,6 +1,5 @@
 package dev.tenure.examples.registration.cli;
 
-import org.jspecify.annotations.Nullable;
 import static dev.tenure.examples.registration.cli.Importer.IMPORT;
 import static dev.tenure.examples.registration.cli.Operation.UNIVERSITY;
 import static dev.tenure.examples.registration.cli.Operation.asDepartment;
@@ -37,15 +36,15 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the difference between a catalog and a cluster whose import is complete. It compares with
  * the live state, so a run after an interruption applies what is left.
  *
  * <p>Each change is one event. It does not apply a limit below the enrollments, a removal, a
- * changed meeting time, credit count or owner, a change of an existing student, or an
- * enrollment of one who has made a request. A catalog that
- * shares no department with the cluster is refused.
+ * changed meeting time, credit count or owner, a change of an existing student, or an enrollment of
+ * one who has made a request. A catalog that shares no department with the cluster is refused.
  */
 final class CatalogUpdater {
   private static final int MAX_PENDING_COUNT = 256;
@@ -324,7 +323,10 @@ final class CatalogUpdater {
    * findOmission} describes its result.
    */
   private <R> void submitChange(
-      String change, String id, Function<TenureClient, CompletableFuture<Outcome<R>>> request, Function<R, @Nullable String> findOmission) {
+      String change,
+      String id,
+      Function<TenureClient, CompletableFuture<Outcome<R>>> request,
+      Function<R, @Nullable String> findOmission) {
     TenureClient keyed = client.withIdempotencyKey(UUID.randomUUID().toString());
     pipeline.submit(
         () -> request.apply(keyed),

@@ -42,7 +42,8 @@ final class UpdateReport {
           change, ids.size(), String.join(", ", listed), listed.size() < ids.size() ? ", ..." : "");
     });
     if (uncomparedCount > 0) {
-      out.printf("not compared: enrollment that the catalog does not list (%,d)%n", uncomparedCount);
+      out.printf(
+          "not compared: enrollment that the catalog does not list (%,d)%n", uncomparedCount);
     }
     if (!isComplete()) {
       throw new InputException(
