@@ -11,18 +11,18 @@ import dev.tenure.core.unit.SystemContexts;
  * A shard's answer to a restore command.
  *
  * @param hasData whether the shard stores anything that an application's event wrote
- * @param isCleared whether it stores nothing except the marker
+ * @param isCleared whether it stores nothing except the marker and the tokens
  */
 record RestoreStatus(RestoreMarker marker, boolean hasData, boolean isCleared) implements Message {
   static RestoreStatus of(UnitStore store) {
     long byteCount =
         store.getByteCount()
             + store.countProtocolBytes()
-            - store.getByteCount(SystemContexts.RESTORE);
+            - store.getByteCount(SystemContexts.RESTORE)
+            - store.getByteCount(SystemContexts.TOKENS);
     long runtimeByteCount =
         store.getByteCount(SystemContexts.APPLICATION)
             + store.getByteCount(SystemContexts.INDEXES)
-            + store.getByteCount(SystemContexts.TOKENS)
             + store.getByteCount(SystemContexts.LATEST_TIME)
             + store.getByteCount(SystemContexts.COMMIT_HISTORY)
             + store.getByteCount(SystemContexts.OUTCOMES);

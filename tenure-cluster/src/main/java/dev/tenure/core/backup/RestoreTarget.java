@@ -44,12 +44,7 @@ final class RestoreTarget {
   }
 
   RestoreStatus getStatus() {
-    RestoreStatus status = RestoreStatus.of(store);
-    boolean isCleared =
-        store.getByteCount() + store.countProtocolBytes()
-            == store.getByteCount(SystemContexts.RESTORE)
-                + store.getByteCount(SystemContexts.TOKENS);
-    return new RestoreStatus(status.marker(), status.hasData(), isCleared);
+    return RestoreStatus.of(store);
   }
 
   RestoreStatus handleStep(ByteReader arguments) {

@@ -1,10 +1,11 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.core.deployment.Application;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.Confirmations;
-import dev.tenure.server.http.JacksonAnnotations;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
+import dev.tenure.server.topology.FoundingCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,8 +49,9 @@ final class DeployCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    CodeBundle bundle = Deployments.readBundle(applicationJar);
-    JacksonAnnotations.checkClasses(bundle.extractClassFiles());
+    Application application = Deployments.loadApplication(applicationJar);
+    FoundingCheck.checkAnnotations(application);
+    CodeBundle bundle = application.bundle();
     try (AdminSession session = cluster.openAdminSession()) {
       System.out.printf(
           "The cluster runs application %s.%n",

@@ -89,7 +89,7 @@ public final class JsonInvocations {
     String name = "new" + constructorName.substring(className.length());
     ClassModel model = findClass(className);
     List<MethodModel> overloads =
-        model.getConstructors().stream().filter(constructor -> hasName(constructor, name)).toList();
+        listConstructors(model).filter(constructor -> hasName(constructor, name)).toList();
     if (overloads.isEmpty()) {
       throw new HttpException(
           HttpStatus.NOT_FOUND, "there is no public constructor " + constructorName);
@@ -109,7 +109,7 @@ public final class JsonInvocations {
       }
       declarations.put(
           model.getType().getName(),
-          Stream.concat(model.getConstructors().stream(), listMethods(model))
+          Stream.concat(listConstructors(model), listMethods(model))
               .map(method -> formatDeclaration(model, method))
               .toList());
     }
@@ -132,6 +132,11 @@ public final class JsonInvocations {
   static boolean isPrivate(Class<?> type) {
     Class<?> outer = type.getEnclosingClass();
     return Modifier.isPrivate(type.getModifiers()) || (outer != null && isPrivate(outer));
+  }
+
+  static Stream<MethodModel> listConstructors(ClassModel model) {
+    return model.getConstructors().stream()
+        .filter(constructor -> !model.getAccessRule(constructor).isInternal());
   }
 
   static Stream<MethodModel> listMethods(ClassModel model) {

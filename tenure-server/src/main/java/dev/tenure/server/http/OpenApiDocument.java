@@ -68,7 +68,7 @@ final class OpenApiDocument {
     String className = namesakeCount == 1 ? simpleName : model.getType().getName();
     String path = "/v1/contexts/" + className;
     addOperation(path, "get", "list", className, "list");
-    List<MethodModel> constructors = List.copyOf(model.getConstructors());
+    List<MethodModel> constructors = JsonInvocations.listConstructors(model).toList();
     for (MethodModel constructor : constructors) {
       addEvent(path + formatSuffix(constructor, constructors), className, model, constructor);
     }
