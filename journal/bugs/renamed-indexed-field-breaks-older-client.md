@@ -4,6 +4,6 @@
 
 **Cause.** A look-up matched only the field's current Java name.
 
-**Fix.** It accepts the stored name too, at no cost.
+**Fix.** It accepts the stored name too. A client whose own name for the field is rejected repeats the look-up with the stored name, which costs it a round trip.
 
 **Test.** `IndexDeploymentTest.olderClientFindsByTheStoredNameOfARenamedField`.

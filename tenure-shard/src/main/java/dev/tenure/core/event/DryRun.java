@@ -114,7 +114,9 @@ public final class DryRun {
       String reason) {
     ContextKey routingContext = Invocation.decode(call.payload()).findRoutingContext();
     boolean readsSnapshot =
-        !call.isShort() && SnapshotReads.needsNoAccess(footprint, view.getCoordinatorShard());
+        !call.isShort()
+            && SnapshotReads.needsNoAccess(
+                footprint, view.getCoordinatorShard(), call.activeVersion());
     Plan plan = Plan.of(new ArrayList<>(footprint.contexts()));
     Explanation explanation =
         new Explanation(

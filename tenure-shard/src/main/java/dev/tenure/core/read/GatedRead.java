@@ -179,6 +179,7 @@ final class GatedRead implements Cut.Listener {
                 : state.createViewFactory(base, local, isPredicting),
             local,
             getCut().snapshots,
+            reads.nodeState.getActiveVersion(),
             /* mayRequestCut= */ false);
     SnapshotReader.Listener planner = callers.getFirst().listener;
     if (expectedReads.isHuge()) {

@@ -3,12 +3,14 @@ package dev.tenure.core.read;
 import dev.tenure.core.access.ContextHashes;
 import dev.tenure.core.cache.RangeRead;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.store.ReadSnapshot;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,13 +37,13 @@ record ReadSet(
   private static final long MIN_HUGE_COST = 1 << 16;
 
   /** Returns null if {@code footprint} has an effect, or a context that no snapshot covers. */
-  static @Nullable ReadSet of(Footprint footprint, int coordinatorShard) {
+  static @Nullable ReadSet of(Footprint footprint, int coordinatorShard, int activeVersion) {
     ClaimCursor cursor = new ClaimCursor();
     Map<Integer, List<ContextKey>> keys = new TreeMap<>();
     keys.put(coordinatorShard, new ArrayList<>());
     long cost = 0;
     for (ContextClaims claims : footprint.contexts()) {
-      if (claims.hasEffect() || !ReadSnapshot.coversContext(claims.context())) {
+      if (claims.hasEffect() || !isCovered(claims.context(), activeVersion)) {
         return null;
       }
       keys.computeIfAbsent(claims.shard(), _ -> new ArrayList<>()).add(claims.context());
@@ -98,6 +100,12 @@ record ReadSet(
    */
   boolean mayTakeAccess() {
     return !isHuge() || (!spansShards() && cost <= Transaction.MAX_UNITS);
+  }
+
+  /** The snapshots of a node before version 9 omit the indexes. */
+  private static boolean isCovered(ContextKey context, int activeVersion) {
+    return ReadSnapshot.coversContext(context)
+        && (activeVersion >= ClusterVersion.VERSION_9 || !context.equals(SystemContexts.INDEXES));
   }
 
   private static void addReads(

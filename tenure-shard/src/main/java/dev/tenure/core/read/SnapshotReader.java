@@ -127,6 +127,7 @@ public final class SnapshotReader {
             snapshot.createViewFactory(base),
             snapshot,
             Map.of(leader.getShard(), snapshot.takeSnapshot()),
+            reads.nodeState.getActiveVersion(),
             /* mayRequestCut= */ !hasRequestedCut);
     if (leader.getLog().getSnapshots().getOpenCount() > MAX_OPEN_SNAPSHOTS) {
       snapshot.close();

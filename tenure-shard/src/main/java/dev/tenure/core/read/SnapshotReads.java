@@ -76,8 +76,9 @@ public final class SnapshotReads {
   }
 
   /** Returns whether a run on a worker with {@code footprint} normally ends without access. */
-  public static boolean needsNoAccess(Footprint footprint, int coordinatorShard) {
-    ReadSet readSet = ReadSet.of(footprint, coordinatorShard);
+  public static boolean needsNoAccess(
+      Footprint footprint, int coordinatorShard, int activeVersion) {
+    ReadSet readSet = ReadSet.of(footprint, coordinatorShard, activeVersion);
     return readSet != null && (readSet.isLarge() || !readSet.spansShards());
   }
 

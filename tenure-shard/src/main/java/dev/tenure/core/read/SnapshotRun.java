@@ -30,6 +30,7 @@ final class SnapshotRun {
   @Nullable ReadSet readSet;
 
   private final boolean mayRequestCut;
+  private final int activeVersion;
   private final ShardSnapshot local;
   private final Map<Integer, SnapshotTaken> snapshots;
 
@@ -48,9 +49,11 @@ final class SnapshotRun {
       ViewFactory views,
       ShardSnapshot local,
       Map<Integer, SnapshotTaken> snapshots,
+      int activeVersion,
       boolean mayRequestCut) {
     this.view = views.createView(this::continueLongRead);
     this.mayRequestCut = mayRequestCut;
+    this.activeVersion = activeVersion;
     this.local = local;
     this.snapshots = snapshots;
   }
@@ -86,9 +89,9 @@ final class SnapshotRun {
     readSet =
         switch (result) {
           case RunResult.Planned planned ->
-              ReadSet.of(planned.footprint(), view.getCoordinatorShard());
+              ReadSet.of(planned.footprint(), view.getCoordinatorShard(), activeVersion);
           case RunResult.LimitExceeded exceeded ->
-              ReadSet.of(exceeded.footprint(), view.getCoordinatorShard());
+              ReadSet.of(exceeded.footprint(), view.getCoordinatorShard(), activeVersion);
           case RunResult.Incomplete _ -> null;
         };
     return result;

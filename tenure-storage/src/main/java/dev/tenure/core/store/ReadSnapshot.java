@@ -43,7 +43,8 @@ public final class ReadSnapshot implements UnitReader {
   public static boolean coversContext(ContextKey context) {
     return !context.isSystem()
         || context.equals(SystemContexts.APPLICATION)
-        || context.equals(SystemContexts.SHARES);
+        || context.equals(SystemContexts.SHARES)
+        || context.equals(SystemContexts.INDEXES);
   }
 
   /**

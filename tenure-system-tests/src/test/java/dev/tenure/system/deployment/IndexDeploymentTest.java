@@ -6,16 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.DuplicateContextException;
 import dev.tenure.client.RefusedException;
+import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.codec.Wtf8;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.deployment.ApplicationKeys;
 import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.execution.IndexStates;
+import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.shard.ShardLeader;
+import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
+import dev.tenure.core.unit.UnitKeys;
+import dev.tenure.core.value.StoredNames;
 import dev.tenure.server.data.IndexBuilder;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
@@ -242,10 +249,16 @@ class IndexDeploymentTest {
     CompiledVersion first = compileVersion("@Indexed", "");
     SimulatedCluster cluster = first.startCluster(1);
 
-    new CompiledVersion(directory, "", "@Indexed @StoredAs(\"email\") String address;", "")
-        .deploy(cluster);
+    String members = "@Indexed @StoredAs(\"email\") String %s;";
+    CompiledVersion second = new CompiledVersion(directory, "", members.formatted("mail"), "");
+
+    second.deploy(cluster);
+    new CompiledVersion(directory, "", members.formatted("address"), "").deploy(cluster);
 
     assertThat(findIds(first, cluster, "a")).containsExactly("a");
+    assertThat(
+            second.evaluate(cluster, "client.findContexts(Account.class, \"mail\", \"a\").count()"))
+        .isEqualTo(1L);
   }
 
   @ParameterizedTest
@@ -376,6 +389,49 @@ class IndexDeploymentTest {
     assertThat(countEntries(cluster)).isZero();
     assertThat(countUnfinishedIndexes(cluster)).isEqualTo(3);
     assertThat(indexed.call(cluster, "fill, -100")).isEqualTo(0);
+  }
+
+  @Test
+  void lookUpInAnEventReadsItsMatchesInPagesUpToTheLimit() {
+    String members =
+        """
+        @Indexed String email = "a";
+        public int count() { return Tenure.findContexts(Account.class, "email", "a").size(); }
+        """;
+    CompiledVersion version = new CompiledVersion(directory, "", members, "");
+    SimulatedCluster cluster = version.startCluster(1);
+    copyEntry(cluster, 0, 10_000);
+    assertThat(version.call(cluster, "count")).isEqualTo(10_001);
+
+    for (int start = 10_000; start < Transaction.MAX_UNITS; start += 10_000) {
+      copyEntry(cluster, start, start + 10_000);
+    }
+
+    assertThatThrownBy(() -> version.call(cluster, "count"))
+        .hasMessageContaining("more than 500000 matches");
+  }
+
+  /** Stores the entry of {@code Account/a} for further ids, which is faster than creating them. */
+  private static void copyEntry(SimulatedCluster cluster, int startNumber, int endNumber) {
+    cluster.runUntilSettled();
+    int shard = IndexQuery.selectShard("a", cluster.getShardLayout());
+    byte[] key =
+        getStore(cluster, shard)
+            .scanUnits(SystemContexts.INDEXES, UnitKeys.ENTRIES, UnitKeys.END, false, 1)
+            .getFirst()
+            .key();
+    SimulatedNode node = cluster.awaitLeader(shard);
+    ShardLog log = node.getNode().getShardHost().getLeader(shard).getLeaderTerm().getLog();
+    int classId = StoredNames.computeId("app.Account");
+    node.execute(() -> {
+      for (int number = startNumber; number < endNumber; number++) {
+        log.writeUnit(
+            SystemContexts.INDEXES,
+            UnitKeys.concatenate(key, Wtf8.encode(Integer.toString(number))),
+            new ByteWriter().writeInt(classId).writeString("a" + number).toByteArray());
+      }
+    });
+    cluster.runFor(Duration.ofMillis(100));
   }
 
   private static SimulatedCluster startCluster(CompiledVersion version, int activeVersion) {

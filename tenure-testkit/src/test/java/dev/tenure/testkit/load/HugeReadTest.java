@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.Context;
 import dev.tenure.Id;
+import dev.tenure.Indexed;
 import dev.tenure.Ref;
+import dev.tenure.Tenure;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.transaction.Transaction;
@@ -25,6 +27,7 @@ class HugeReadTest {
   public static class Bank {
     @Id final String id;
     final Map<Integer, Branch> branches = new HashMap<>();
+    @Indexed final String name = "name";
     int storedCount;
 
     public Bank(String id) {
@@ -33,6 +36,11 @@ class HugeReadTest {
 
     public void addBranch(int number) {
       branches.put(number, new Branch("branch" + number));
+    }
+
+    public int findAndCountBranches(int lookupCount) {
+      return Tenure.findContexts(Bank.class, "name", name).size()
+          + countBranches(lookupCount, false);
     }
 
     public long sumBalances() {
@@ -105,6 +113,17 @@ class HugeReadTest {
       assertThatThrownBy(() -> client.call(bank, Bank::countBranches, lookupCount, true))
           .hasMessageContaining("more than " + Transaction.MAX_UNITS);
     }
+  }
+
+  @Test
+  void readWithAnIndexLookUpMayExceedTheLimitOfAnEvent() {
+    for (int branchCount : new int[] {0, 4}) {
+      addBranches(branchCount);
+
+      assertThat(client.call(bank, Bank::findAndCountBranches, Transaction.MAX_UNITS + 1))
+          .isEqualTo(1 + branchCount);
+    }
+    assertThat(getCount("read.fallbacks")).isZero();
   }
 
   @Test
