@@ -30,7 +30,7 @@ public enum Damage {
       "Shard %d lost its part of an event that wrote %s, and the other shards may have lost theirs."),
   /** It is not repaired. */
   SPLIT_COUNTER(
-      "A counter of %s was split into shares, so it may lack additions that shard %d has lost.");
+      "A counter of %s was split into shares, so after the recovery of shard %d it may lack any addition since the split.");
 
   /** Receives damage before it is repaired, so a repeated attempt may report it again. */
   @FunctionalInterface

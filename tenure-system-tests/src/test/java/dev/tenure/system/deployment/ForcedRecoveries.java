@@ -52,7 +52,7 @@ public final class ForcedRecoveries {
   }
 
   /** Moves {@code context} to {@code shard}, without its members. */
-  static void moveContext(SimulatedCluster cluster, ContextKey context, int shard) {
+  public static void moveContext(SimulatedCluster cluster, ContextKey context, int shard) {
     AdminResult result =
         cluster.await(
             ApplicationJars.createCommandSender(cluster)
