@@ -14,6 +14,7 @@ import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.replication.StateMachine;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.unit.ShardLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,7 @@ public final class BackupService {
 
   private final Environment environment;
   private final Supplier<ShardLayout> layouts;
+  private final IntFunction<StorageLevel> storageLevels;
   private final ProcessTally backlogUsage;
   private final Map<Integer, Term> termsByShard = new HashMap<>();
 
@@ -53,7 +56,11 @@ public final class BackupService {
     CONFIRMED
   }
 
-  public BackupService(Environment environment, Supplier<ShardLayout> layouts) {
+  public BackupService(
+      Environment environment,
+      Supplier<ShardLayout> layouts,
+      IntFunction<StorageLevel> storageLevels) {
+    this.storageLevels = storageLevels;
     this.environment = environment;
     this.layouts = layouts;
     this.backlogUsage = environment.process().createTally(ProcessResources.MemoryUse.BACKUPS);
@@ -178,7 +185,7 @@ public final class BackupService {
       this.recovery = new RecoveryTarget(log, shard, layouts, number);
       this.source =
           new BackupSource(environment, store, replica, backlogUsage, recovery.isFenced());
-      this.target = new RestoreTarget(log);
+      this.target = new RestoreTarget(log, () -> storageLevels.apply(shard));
     }
 
     void replyAfterConfirmation(AdminResult result, Consumer<AdminResult> callback) {

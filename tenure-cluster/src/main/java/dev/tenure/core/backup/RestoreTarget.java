@@ -11,6 +11,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +32,12 @@ final class RestoreTarget {
 
   private final ShardLog log;
   private final UnitStore store;
+  private final Supplier<StorageLevel> storageLevel;
   private final boolean isTermFenced;
 
-  RestoreTarget(ShardLog log) {
+  /** {@code storageLevel} is that of the fullest node with a replica of the shard. */
+  RestoreTarget(ShardLog log, Supplier<StorageLevel> storageLevel) {
+    this.storageLevel = storageLevel;
     this.log = log;
     this.store = log.getStore();
     this.isTermFenced = RestoreMarker.readFrom(store).isFenced();
@@ -78,7 +82,7 @@ final class RestoreTarget {
   private void loadBatch(byte @Nullable [] batch) {
     if (batch == null) {
       deleteSomeUnits();
-    } else if (store.getStorageLevel().isAtLeast(StorageLevel.OVERFULL)) {
+    } else if (storageLevel.get().isAtLeast(StorageLevel.OVERFULL)) {
       throw new IllegalArgumentException(
           "storage full: the backup does not fit; restore it to more nodes, or to nodes with more memory");
     } else {

@@ -1,5 +1,6 @@
 package dev.tenure.core.node;
 
+import dev.tenure.core.commit.RestoreMarker;
 import dev.tenure.core.placement.LocalShards;
 import dev.tenure.core.placement.StorageUsage;
 import dev.tenure.core.shard.ShardHost;
@@ -53,6 +54,12 @@ final class HostedShards implements LocalShards {
                 .anyMatch(leader ->
                     leader.getShard() >= host.getShardLayout().openShardCount()
                         && leader.getStore().getByteCount(SystemContexts.APPLICATION) == 0));
+  }
+
+  @Override
+  public boolean isRestoring() {
+    return host.getStores().values().stream()
+        .anyMatch(store -> RestoreMarker.readFrom(store).isFenced());
   }
 
   @Override

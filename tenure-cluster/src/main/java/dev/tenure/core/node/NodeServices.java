@@ -66,7 +66,7 @@ final class NodeServices implements ReplicationHost.Listener {
             map.policy() == PlacementPolicy.OWNERSHIP,
             config.protocolOptions());
     this.redistribution = new Redistribution(environment, shards);
-    this.backups = new BackupService(environment, shards::getShardLayout);
+    this.backups = new BackupService(environment, shards::getShardLayout, shards::getStorageLevel);
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
         new PlacementService(

@@ -32,7 +32,8 @@ sealed interface ClusterMessage extends Message {
               reader.readVarLong(),
               reader.readList(ReplicaReport::readFrom),
               StorageUsage.readFrom(reader),
-              reader.readBoolean());
+              reader.readBoolean(),
+              reader.hasRemaining() && reader.readBoolean());
       case Split.TAG -> new Split(reader.readVarInt(), reader.readVarInt(), reader.readVarLong());
       case Load.TAG -> new Load(LoopLoad.readFrom(reader), reader.readBoolean());
       case ForeignCluster.TAG -> new ForeignCluster();
@@ -131,6 +132,7 @@ sealed interface ClusterMessage extends Message {
    * The state of a node. A node whose disk has failed sends none, and so counts as silent.
    *
    * @param isDrained whether its data directory records that a drain has removed it
+   * @param isRestoring see {@link LocalShards#isRestoring}. Version 8 neither sends nor reads it
    */
   record Report(
       Member member,
@@ -139,7 +141,8 @@ sealed interface ClusterMessage extends Message {
       long mapVersion,
       List<ReplicaReport> replicas,
       StorageUsage storage,
-      boolean hasGrowthWork)
+      boolean hasGrowthWork,
+      boolean isRestoring)
       implements ClusterMessage {
     static final int TAG = 6;
 
@@ -152,7 +155,7 @@ sealed interface ClusterMessage extends Message {
           .writeVarLong(mapVersion)
           .writeList(replicas, ReplicaReport::writeTo);
       storage.writeTo(writer);
-      writer.writeBoolean(hasGrowthWork);
+      writer.writeBoolean(hasGrowthWork).writeBoolean(isRestoring);
     }
   }
 

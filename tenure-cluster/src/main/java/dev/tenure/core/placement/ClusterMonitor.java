@@ -73,6 +73,7 @@ final class ClusterMonitor {
             new HashMap<>(),
             new HashMap<>(),
             new HashMap<>(),
+            new HashSet<>(),
             new HashSet<>());
     histories.forEach((node, history) -> {
       Report report = history.lastReport;
@@ -84,6 +85,9 @@ final class ClusterMonitor {
         view.storageByNode().put(node, report.storage());
         if (report.hasGrowthWork()) {
           view.nodesWithGrowthWork().add(node);
+        }
+        if (report.isRestoring()) {
+          view.restoringNodes().add(node);
         }
         for (ReplicaReport replica : report.replicas()) {
           view.replicasByShard()

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param storageByNode the storage of each responsive member's process
  * @param mapVersions the version of the map that each member last reported as installed
  * @param nodesWithGrowthWork see {@link LocalShards#hasGrowthWork}
+ * @param restoringNodes see {@link LocalShards#isRestoring}
  */
 record ClusterView(
     Map<Address, Member> responsiveMembers,
@@ -25,7 +26,8 @@ record ClusterView(
     Map<Integer, Double> eventRates,
     Map<Address, StorageUsage> storageByNode,
     Map<Address, Long> mapVersions,
-    Set<Address> nodesWithGrowthWork) {
+    Set<Address> nodesWithGrowthWork,
+    Set<Address> restoringNodes) {
   boolean isResponsive(Address node) {
     return responsiveMembers.containsKey(node);
   }

@@ -59,6 +59,8 @@ final class GrowthPlanner {
     int loopCount = map.getActiveMembers().size();
     int addedLoopCount = loopCount - map.sizedLoopCount();
     if (map.getMetadataGeneration() > 0
+        // A restore needs the shards of its backup, and no others.
+        || !draft.getView().restoringNodes().isEmpty()
         || loopCount == 0
         || addedLoopCount * map.getActiveProcesses().size() < map.replicationFactor() * loopCount) {
       return;

@@ -18,6 +18,9 @@ public interface LocalShards {
    */
   boolean hasGrowthWork();
 
+  /** Returns whether an unfinished restore has fenced one of this node's replicas. */
+  boolean isRestoring();
+
   /** Returns a count that increases with each event that this node serves as the shard's leader. */
   long getEventCount(int shard);
 

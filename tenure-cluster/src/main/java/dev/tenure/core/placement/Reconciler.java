@@ -115,7 +115,8 @@ final class Reconciler {
         map.version(),
         createReports(),
         shards.getStorageUsage(),
-        shards.hasGrowthWork());
+        shards.hasGrowthWork(),
+        shards.isRestoring());
   }
 
   /**

@@ -170,7 +170,14 @@ final class ClusterModel {
     storageLimitsBytes.keySet().forEach(node -> storage.put(node, getStorageUsage(node)));
     responsiveMembers.keySet().forEach(node -> mapVersions.put(node, map.version()));
     return new ClusterView(
-        responsiveMembers, timedOutNodes, reports, eventRates, storage, mapVersions, Set.of());
+        responsiveMembers,
+        timedOutNodes,
+        reports,
+        eventRates,
+        storage,
+        mapVersions,
+        Set.of(),
+        Set.of());
   }
 
   private List<ReplicaReport> createReports(int shard) {

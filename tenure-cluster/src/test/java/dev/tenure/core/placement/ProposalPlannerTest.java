@@ -96,7 +96,8 @@ class ProposalPlannerTest {
             model.map.version(),
             List.of(replica),
             StorageUsage.UNLIMITED,
-            /* hasGrowthWork= */ false);
+            /* hasGrowthWork= */ false,
+            /* isRestoring= */ false);
 
     assertThat(MapEdits.adoptReplicas(model.map, report)).isEqualTo(model.map);
   }

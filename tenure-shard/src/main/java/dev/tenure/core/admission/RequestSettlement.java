@@ -6,7 +6,6 @@ import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
-import dev.tenure.core.commit.TermMemory;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventRefusals;
 import dev.tenure.core.event.EventSpec;
@@ -141,9 +140,7 @@ final class RequestSettlement {
   }
 
   private boolean hasRoomForReply(PendingRequest pending, int byteCount) {
-    TermMemory memory = leader.getMemory();
-    return memory.hasRoomForEvent(byteCount)
-        && !memory.isBacklogFull(pending.copies.getLast().client());
+    return leader.getMemory().hasRoomForReply(pending.copies.getLast().client(), byteCount);
   }
 
   private void reserveMemory(PendingRequest pending, EventOutcome outcome) {

@@ -4,12 +4,14 @@ import dev.tenure.core.access.AccessTable;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.MemoryAccount;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.flow.FlowHost;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.flow.Ticker;
 import dev.tenure.core.partition.PartitionLog;
+import dev.tenure.core.partition.SubscriberMemory;
 import dev.tenure.core.partition.SubscriptionServer;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.store.ShardLog;
@@ -92,7 +94,7 @@ public final class LeaderTerm implements FlowHost {
     this.log = log;
     this.hooks = hooks;
     this.ticker = new Ticker(environment.scheduler(), nowNs -> !isEnded && hooks.onTick(nowNs));
-    this.memory = new TermMemory(nodeMemory, environment.scheduler());
+    this.memory = new TermMemory(nodeMemory, shard);
     this.acknowledgments = new Acknowledgments(this);
     this.onePhaseCounter = environment.counters().getCounter("coordinator.one_phase_commits");
     this.records = new AttemptRecords(log);
@@ -106,6 +108,8 @@ public final class LeaderTerm implements FlowHost {
             log,
             partitions,
             accessTable.getGates()::trackWriters,
+            new SubscriberMemory(
+                memory.getBatchAccount(), memory.getPollAccount(), memory::hasRoomForReply),
             environment.scheduler(),
             environment.counters());
     this.units = new ShardUnits(this, log, accessTable.getValidator());
@@ -219,6 +223,11 @@ public final class LeaderTerm implements FlowHost {
   @Override
   public void addRequestBytes(long byteCount) {
     memory.addRequestBytes(byteCount);
+  }
+
+  @Override
+  public MemoryAccount getEventAccount() {
+    return memory.getSmallEventAccount();
   }
 
   @Override

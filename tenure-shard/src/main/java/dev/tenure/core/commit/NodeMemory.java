@@ -4,7 +4,10 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.environment.ProcessTally;
+import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.store.StorageMeter;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -45,6 +48,9 @@ public final class NodeMemory {
   /** For this loop's watches. */
   final long watchLimitBytes;
 
+  /** For this loop's unsent batches of messages, and as much for its waiting polls. */
+  final long subscriberLimitBytes;
+
   /** For the before-images of the snapshots of all shards. */
   final long imageLimitBytes;
 
@@ -61,6 +67,11 @@ public final class NodeMemory {
   final ProcessTally smallEventUsage = new ProcessTally(new AtomicLong());
   final ProcessTally preparedUsage = new ProcessTally(new AtomicLong());
   final ProcessTally watchUsage = new ProcessTally(new AtomicLong());
+  final ProcessTally batchUsage = new ProcessTally(new AtomicLong());
+  final ProcessTally pollUsage = new ProcessTally(new AtomicLong());
+
+  private final Scheduler scheduler;
+  private final Map<Integer, ShardStorage> storageByShard = new HashMap<>();
 
   /**
    * Returns the bytes of replies that one client may leave unread: half of the limit for events.
@@ -89,6 +100,8 @@ public final class NodeMemory {
     this.maxPinnedBytes = heapBytes / 4 / process.getLoopCount();
     this.smallEventLimitBytes = heapBytes / 8 / process.getLoopCount();
     this.watchLimitBytes = heapBytes / 10 / process.getLoopCount();
+    this.subscriberLimitBytes = heapBytes / 32 / process.getLoopCount();
+    this.scheduler = environment.scheduler();
     this.imageLimitBytes = heapBytes / 16;
     this.fetchBacklogLimitBytes = heapBytes / 32 / process.getLoopCount();
     this.backlogLimitBytes = computeBacklogLimit(heapBytes);
@@ -99,6 +112,10 @@ public final class NodeMemory {
     environment
         .counters()
         .registerGauge("event.small_reserved_bytes", smallEventUsage::getLocalBytes);
+  }
+
+  public ShardStorage getShardStorage(int shard) {
+    return storageByShard.computeIfAbsent(shard, _ -> new ShardStorage(storage, scheduler));
   }
 
   public StorageMeter getStorage() {

@@ -13,6 +13,8 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.unit.ShardLayout;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -308,6 +310,13 @@ public final class ShardLinks {
 
   public void sendToLeader(Envelope envelope, Urgency urgency) {
     sendToNode(getLeader(envelope.toShard()), envelope, urgency);
+  }
+
+  /** Sends {@code envelope} to each replica of its shard, since any may lead or be about to. */
+  public void sendToReplicas(Envelope envelope, Urgency urgency) {
+    Set<Address> nodes = new LinkedHashSet<>(router.getHosts(envelope.toShard()));
+    nodes.add(getLeader(envelope.toShard()));
+    nodes.forEach(node -> sendToNode(node, envelope, urgency));
   }
 
   void sendToNode(Address node, Envelope envelope, Urgency urgency) {

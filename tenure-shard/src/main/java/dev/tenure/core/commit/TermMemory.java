@@ -2,7 +2,6 @@ package dev.tenure.core.commit;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.MemoryAccount;
-import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.store.StorageLevel;
 import java.util.List;
 
@@ -12,38 +11,35 @@ import java.util.List;
  * only.
  */
 public final class TermMemory {
-  /** A node that is full tells the leaders of its shards this often. */
-  public static final long REPORT_INTERVAL_NS = 250_000_000;
-
   /** A result up to this size costs about as much as the refusal that would replace it. */
   public static final int SMALL_RESULT_BYTES = 2 << 10;
-
-  private static final long REPORT_LIFETIME_NS = 4 * REPORT_INTERVAL_NS;
 
   /** The size of a shard's grants includes up to half as much of ended ones. */
   private static final long MIN_EXCESS_GRANT_BYTES = 512 << 10;
 
   private final NodeMemory node;
-  private final Scheduler scheduler;
+  private final ShardStorage storage;
   private final MemoryAccount requests;
   private final MemoryAccount smallEvents;
   private final MemoryAccount grants;
   private final MemoryAccount watches;
   private final MemoryAccount images;
+  private final MemoryAccount batches;
+  private final MemoryAccount polls;
   private long eventBytes;
   private long readBytes;
   private boolean isClosed;
-  private StorageLevel reportedLevel = StorageLevel.NORMAL;
-  private long reportedNs;
 
-  TermMemory(NodeMemory node, Scheduler scheduler) {
+  TermMemory(NodeMemory node, int shard) {
     this.node = node;
-    this.scheduler = scheduler;
+    this.storage = node.getShardStorage(shard);
     this.requests = new MemoryAccount(node.requestUsage, node.requestLimitBytes);
     this.smallEvents = new MemoryAccount(node.smallEventUsage, node.smallEventLimitBytes);
     this.grants = new MemoryAccount(node.preparedUsage, 2 * node.maxPreparedBytes);
     this.watches = new MemoryAccount(node.watchUsage, node.watchLimitBytes);
     this.images = new MemoryAccount(node.imageUsage, node.imageLimitBytes);
+    this.batches = new MemoryAccount(node.batchUsage, node.subscriberLimitBytes);
+    this.polls = new MemoryAccount(node.pollUsage, node.subscriberLimitBytes);
   }
 
   public boolean hasRoomForRequest(long byteCount) {
@@ -58,6 +54,21 @@ public final class TermMemory {
   /** Returns the account of all running events, apart from the plans and results of large ones. */
   public MemoryAccount getSmallEventAccount() {
     return smallEvents;
+  }
+
+  /** Returns the account of the batches of messages that wait for their lease to commit. */
+  MemoryAccount getBatchAccount() {
+    return batches;
+  }
+
+  MemoryAccount getPollAccount() {
+    return polls;
+  }
+
+  /** Returns whether a large reply of {@code byteCount} may be sent to {@code client}. */
+  public boolean hasRoomForReply(Address client, long byteCount) {
+    return hasRoomForEvent(byteCount)
+        && node.network.getBacklogBytes(client) < node.backlogLimitBytes;
   }
 
   public MemoryAccount getWatchAccount() {
@@ -128,11 +139,6 @@ public final class TermMemory {
         node.eventLimitBytes + freeStorageBytes, node.eventLimitBytes, node.readLimitBytes);
   }
 
-  /** Returns whether {@code client} has so many replies to read that it gets no large one more. */
-  public boolean isBacklogFull(Address client) {
-    return node.network.getBacklogBytes(client) >= node.backlogLimitBytes;
-  }
-
   /** Returns the most that one event may write and return on a node of this size. */
   public long getMaxWriteBytes() {
     return node.maxWriteBytes;
@@ -157,24 +163,16 @@ public final class TermMemory {
 
   /** Returns the level of the fullest node that has a replica of the shard. */
   public StorageLevel getStorageLevel() {
-    if (reportedLevel != StorageLevel.NORMAL
-        && scheduler.getNowNs() - reportedNs > REPORT_LIFETIME_NS) {
-      reportedLevel = StorageLevel.NORMAL;
-    }
-    StorageLevel localLevel = node.storage.getLevel();
-    return localLevel.isAtLeast(reportedLevel) ? localLevel : reportedLevel;
+    return storage.getLevel();
   }
 
-  /** Records that a node with a replica of the shard is at {@code level}. */
-  public void recordStorageLevel(StorageLevel level) {
-    if (level.isAtLeast(getStorageLevel())) {
-      reportedLevel = level;
-      reportedNs = scheduler.getNowNs();
-    }
+  public ShardStorage getShardStorage() {
+    return storage;
   }
 
   void close() {
-    List.of(requests, smallEvents, grants, watches, images).forEach(MemoryAccount::close);
+    List.of(requests, smallEvents, grants, watches, images, batches, polls)
+        .forEach(MemoryAccount::close);
     addEventBytes(-eventBytes);
     releaseReadBytes(readBytes);
     isClosed = true;

@@ -19,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class EventWindow {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
 
+  /** What a running event needs apart from its plan and result. */
+  private static final int EVENT_BYTES = 1 << 10;
+
+  /** Beyond this part of the events' memory, no more may wait outside a window. */
+  private static final int MAX_STALLED_PERCENTAGE = 50;
+
+  /** Beyond this part, events are queued. The rest is for those that have yet to plan. */
+  private static final int MAX_STARTING_PERCENTAGE = 75;
+
   /** One started event. */
   static final class Slot {
     private final long sequence;
@@ -73,6 +82,7 @@ final class EventWindow {
   boolean hasRoom() {
     return slots.size() < capacity
         && runningCount < LIMITS.maxEvictedEvents() + 2 * LIMITS.maxWindowEvents()
+        && (runningCount == 0 || !host.getEventAccount().isUsageAbove(MAX_STARTING_PERCENTAGE))
         && !host.getTicker().isTickLate();
   }
 
@@ -84,6 +94,7 @@ final class EventWindow {
     Slot slot = new Slot(++startedCount, nowNs);
     slots.add(slot);
     runningCount++;
+    host.getEventAccount().addBytes(EVENT_BYTES);
     return slot;
   }
 
@@ -152,7 +163,6 @@ final class EventWindow {
       boolean isBlocking;
       if (stall == null) {
         // On a busy loop, a replacement adds load unless the event has done its work.
-        // On a busy loop, a replacement adds load unless the event has done its work.
         isBlocking =
             nowNs - slot.startedNs > timeoutNs
                 && (!host.getTicker().wasLatelyBusy() || (event != null && event.isDecided()));
@@ -168,7 +178,8 @@ final class EventWindow {
         slots.remove(slot);
         if (event != null
             && stall != null
-            && runningCount - slots.size() > LIMITS.maxEvictedEvents()) {
+            && (runningCount - slots.size() > LIMITS.maxEvictedEvents()
+                || host.getEventAccount().isUsageAbove(MAX_STALLED_PERCENTAGE))) {
           host.getEnvironment().counters().increment("admission.stall_refusals");
           event.refuseEvent(host.createStallRefusal(stall));
         }
@@ -222,6 +233,7 @@ final class EventWindow {
       slot.isRunning = false;
       slot.event = null;
       runningCount--;
+      host.getEventAccount().addBytes(-EVENT_BYTES);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.tenure.core.flow;
 
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.MemoryAccount;
 import dev.tenure.core.refusal.Refusal;
 
 /** What flow control needs from the leader of a shard, during one term. */
@@ -19,6 +20,9 @@ public interface FlowHost {
 
   /** Reserves memory for requests, or releases it if {@code byteCount} is negative. */
   void addRequestBytes(long byteCount);
+
+  /** Returns the account of the share that the running events of all shards draw on. */
+  MemoryAccount getEventAccount();
 
   boolean isShardSilent(int shard);
 

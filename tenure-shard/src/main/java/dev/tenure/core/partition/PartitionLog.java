@@ -40,6 +40,9 @@ public final class PartitionLog {
   /** Receives the topic of each append. */
   Consumer<String> appendListener = _ -> {};
 
+  /** Receives a topic that has discarded more messages than an append may delete. */
+  Consumer<String> discardListener = _ -> {};
+
   private final ShardLog log;
   private final Counters counters;
 
@@ -178,12 +181,18 @@ public final class PartitionLog {
       for (StoredMessage oldest :
           reader.readMessages(topic, newStart, DELETION_SLICE_COUNT, DISCARD_SLICE_BYTES)) {
         newStart = oldest.end();
-        log.writeUnit(
-            SystemContexts.MESSAGES,
-            PartitionReader.createMessageKey(topic, newStart.sequence()),
-            null);
+        // The deletions join the event's log entry, whose size is limited.
+        if (newStart.sequence() - start.sequence() <= DELETION_SLICE_COUNT) {
+          log.writeUnit(
+              SystemContexts.MESSAGES,
+              PartitionReader.createMessageKey(topic, newStart.sequence()),
+              null);
+        }
         counters.increment("topic.discarded_messages");
       }
+    }
+    if (newStart.sequence() - start.sequence() > DELETION_SLICE_COUNT) {
+      discardListener.accept(topic);
     }
     return newStart;
   }

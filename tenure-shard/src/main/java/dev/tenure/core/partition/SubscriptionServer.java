@@ -2,6 +2,7 @@ package dev.tenure.core.partition;
 
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.partition.PartitionReader.StoredMessage;
@@ -46,9 +47,16 @@ import org.jspecify.annotations.Nullable;
 public final class SubscriptionServer {
   private static final long MAX_BATCH_BYTES = 256 << 10;
 
-  /** For each subscription. A further poll ends the oldest. */
+  /** For each subscription. A further poll ends the oldest, as does one without memory. */
   private static final int MAX_WAITER_COUNT = 1_024;
 
+  /** A waiter with its poll, its callback and its timer. */
+  private static final int WAITER_BYTES = 512;
+
+  /** A message's objects in a batch. */
+  private static final int MESSAGE_BYTES = 96;
+
+  private static final long MEMORY_POLL_INTERVAL_NS = 20_000_000;
   private static final long DELETION_INTERVAL_NS = 1_000_000;
   private static final long APPEND_POLL_INTERVAL_NS = 5_000_000;
 
@@ -63,7 +71,7 @@ public final class SubscriptionServer {
   }
 
   private record Waiter(
-      Poll poll, Consumer<TopicResponse> callback, Scheduler.Cancellable timeout) {}
+      Address client, Poll poll, Consumer<TopicResponse> callback, Scheduler.Cancellable timeout) {}
 
   /** The state of a subscription that does not outlast the term. */
   private static final class Delivery {
@@ -81,6 +89,7 @@ public final class SubscriptionServer {
   private final ShardLog log;
   private final PartitionLog partitions;
   private final WriterTracker writers;
+  private final SubscriberMemory memory;
   private final PartitionReader reader;
   private final Scheduler scheduler;
   private final Counters counters;
@@ -88,22 +97,30 @@ public final class SubscriptionServer {
   private final Map<String, Map<SubscriptionName, Delivery>> deliveriesByTopic = new HashMap<>();
   private final Set<String> changedTopics = new LinkedHashSet<>();
   private final Set<String> trimmedTopics = new LinkedHashSet<>();
+
+  /** The subscriptions whose next batch waits for memory, the longest waiting first. */
+  private final SequencedMap<SubscriptionName, Delivery> deferredDeliveries = new LinkedHashMap<>();
+
+  private boolean isRetryScheduled;
   private boolean isClosed;
 
   public SubscriptionServer(
       ShardLog log,
       PartitionLog partitions,
       WriterTracker writers,
+      SubscriberMemory memory,
       Scheduler scheduler,
       Counters counters) {
     this.log = log;
     this.partitions = partitions;
     this.writers = writers;
+    this.memory = memory;
     this.reader = partitions.reader;
     this.scheduler = scheduler;
     this.counters = counters;
     this.termStartNs = scheduler.getNowNs();
     partitions.appendListener = this::scheduleDelivery;
+    partitions.discardListener = this::scheduleDeletion;
     // The last leader may not have finished a deletion.
     log.getStore()
         .getAllUnits(SystemContexts.PARTITIONS)
@@ -111,7 +128,7 @@ public final class SubscriptionServer {
   }
 
   /** Calls {@code callback} at most once. The client resends a request that the term outlasts. */
-  public void handleRequest(byte[] payload, Consumer<TopicResponse> callback) {
+  public void handleRequest(Address client, byte[] payload, Consumer<TopicResponse> callback) {
     TopicRequest request;
     try {
       request = TopicRequest.readFrom(new ByteReader(payload));
@@ -128,7 +145,7 @@ public final class SubscriptionServer {
       case Delete delete ->
           answerAfterAppends(delete.subscription(), () -> deleteSubscription(delete), callback);
       case Acknowledge acknowledge -> answerAfterConfirmation(applyReceipt(acknowledge), callback);
-      case Poll poll -> addWaiter(poll, callback);
+      case Poll poll -> addWaiter(client, poll, callback);
     }
   }
 
@@ -276,7 +293,7 @@ public final class SubscriptionServer {
     return processed == null ? null : processed.end();
   }
 
-  private void addWaiter(Poll poll, Consumer<TopicResponse> callback) {
+  private void addWaiter(Address client, Poll poll, Consumer<TopicResponse> callback) {
     SubscriptionName name = poll.subscription();
     if (reader.findSubscription(name) == null) {
       answerAfterConfirmation(createMissingFailure(name), callback);
@@ -286,7 +303,8 @@ public final class SubscriptionServer {
     Waiter earlierCopy = delivery.waiters.get(poll.leaseId());
     if (earlierCopy != null) {
       removeWaiter(delivery, earlierCopy);
-    } else if (delivery.waiters.size() == MAX_WAITER_COUNT) {
+    } else if (delivery.waiters.size() == MAX_WAITER_COUNT
+        || (!delivery.waiters.isEmpty() && !memory.polls().hasRoomFor(WAITER_BYTES))) {
       endWaiter(delivery, delivery.waiters.firstEntry().getKey());
     }
     // An expired lease needs no timer, since each subscriber polls again after its timeout.
@@ -294,12 +312,13 @@ public final class SubscriptionServer {
         scheduler.schedule(
             TimeUnit.MILLISECONDS.toNanos(poll.waitMs()),
             () -> endWaiter(delivery, poll.leaseId()));
-    delivery.waiters.put(poll.leaseId(), new Waiter(poll, callback, timeout));
+    delivery.waiters.put(poll.leaseId(), new Waiter(client, poll, callback, timeout));
+    memory.polls().addBytes(WAITER_BYTES);
     serveWaiters(name, delivery);
   }
 
   /** Tells the waiter with {@code leaseId}, if there is one, that it gets no batch. */
-  private static void endWaiter(Delivery delivery, long leaseId) {
+  private void endWaiter(Delivery delivery, long leaseId) {
     Waiter waiter = delivery.waiters.get(leaseId);
     if (waiter != null) {
       removeWaiter(delivery, waiter);
@@ -307,8 +326,9 @@ public final class SubscriptionServer {
     }
   }
 
-  private static void removeWaiter(Delivery delivery, Waiter waiter) {
+  private void removeWaiter(Delivery delivery, Waiter waiter) {
     waiter.timeout().cancel();
+    memory.polls().addBytes(-WAITER_BYTES);
     delivery.waiters.remove(waiter.poll().leaseId());
   }
 
@@ -327,15 +347,21 @@ public final class SubscriptionServer {
   private void serveWaiters(SubscriptionName name, Delivery delivery) {
     while (!delivery.waiters.isEmpty()) {
       SubscriptionRecord record = reader.findSubscription(name);
-      if (record == null || record.position().equals(reader.readPartition(name.topic()).end())) {
+      Position end = reader.readPartition(name.topic()).end();
+      if (record == null || record.position().equals(end)) {
         return;
       }
       Waiter waiter = findEligibleWaiter(record, delivery);
       if (waiter == null) {
         return;
       }
-      removeWaiter(delivery, waiter);
       Poll poll = waiter.poll();
+      long expectedBytes = Math.min(end.offset() - record.position().offset(), MAX_BATCH_BYTES);
+      if (poll.maxCount() > 0 && !memory.hasRoomForBatch(waiter.client(), expectedBytes)) {
+        deferDelivery(name, delivery);
+        return;
+      }
+      removeWaiter(delivery, waiter);
       long firstSequence = record.position().sequence() + 1;
       if (poll.maxCount() == 0) {
         waiter.callback().accept(new TopicResponse.Batch(firstSequence, List.of()));
@@ -346,15 +372,44 @@ public final class SubscriptionServer {
       }
       partitions.writeLease(name, record.withLease(poll.leaseId(), poll.leaseMs()));
       delivery.leaseStartNs = scheduler.getNowNs();
-      TopicResponse batch =
-          new TopicResponse.Batch(
-              firstSequence,
-              reader
-                  .readMessages(name.topic(), record.position(), poll.maxCount(), MAX_BATCH_BYTES)
-                  .stream()
-                  .map(StoredMessage::message)
-                  .toList());
-      log.runAfterCommit(() -> waiter.callback().accept(batch));
+      sendBatch(waiter, record.position());
+    }
+  }
+
+  private void sendBatch(Waiter waiter, Position start) {
+    Poll poll = waiter.poll();
+    List<StoredMessage> messages =
+        reader.readMessages(poll.subscription().topic(), start, poll.maxCount(), MAX_BATCH_BYTES);
+    TopicResponse batch =
+        new TopicResponse.Batch(
+            start.sequence() + 1, messages.stream().map(StoredMessage::message).toList());
+    long byteCount =
+        messages.isEmpty()
+            ? 0
+            : messages.getLast().end().offset()
+                - start.offset()
+                + (long) MESSAGE_BYTES * messages.size();
+    memory.batches().addBytes(byteCount);
+    log.runAfterCommit(() -> {
+      memory.batches().addBytes(-byteCount);
+      waiter.callback().accept(batch);
+    });
+  }
+
+  private void deferDelivery(SubscriptionName name, Delivery delivery) {
+    counters.increment("topic.deferred_batches");
+    deferredDeliveries.put(name, delivery);
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      scheduler.schedule(MEMORY_POLL_INTERVAL_NS, this::retryDeliveries);
+    }
+  }
+
+  private void retryDeliveries() {
+    isRetryScheduled = false;
+    for (int count = deferredDeliveries.size(); count > 0 && !isClosed; count--) {
+      Map.Entry<SubscriptionName, Delivery> oldest = deferredDeliveries.pollFirstEntry();
+      serveWaiters(oldest.getKey(), oldest.getValue());
     }
   }
 

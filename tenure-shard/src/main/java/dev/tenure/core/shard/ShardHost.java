@@ -31,6 +31,7 @@ import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.schema.TargetClassMark;
 import dev.tenure.core.store.ReplicatedStore;
 import dev.tenure.core.store.ShardLog;
+import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.StorageMeter;
 import dev.tenure.core.store.UnitStore;
 import dev.tenure.core.topic.TopicResponse;
@@ -154,6 +155,11 @@ public final class ShardHost {
     return Collections.unmodifiableMap(stores);
   }
 
+  /** Returns the level of the fullest node of {@code shard}, of which this node has a replica. */
+  public StorageLevel getStorageLevel(int shard) {
+    return memory.getShardStorage(shard).getLevel();
+  }
+
   public StorageMeter getStorage() {
     return memory.getStorage();
   }
@@ -253,7 +259,7 @@ public final class ShardHost {
     Consumer<TopicResponse> responder = response -> sendResponse(client, request, response);
     String problem = TokenCheck.findSubscriberProblem(client, request.payload(), leader.getStore());
     if (problem == null) {
-      leader.getSubscriptions().handleRequest(request.payload(), responder);
+      leader.getSubscriptions().handleRequest(client, request.payload(), responder);
     } else {
       responder.accept(new TopicResponse.Failure(TopicResponse.FailureKind.FORBIDDEN, problem));
     }
@@ -282,9 +288,13 @@ public final class ShardHost {
       router.suspectLeader(fromShard);
       return;
     }
+    if (envelope.message() instanceof ShardMessage.StorageReport report) {
+      memory.getShardStorage(toShard).recordLevel(report.level());
+      return;
+    }
     if (sender.equals(router.getLeader(fromShard))) {
       links.recordContact(fromShard);
-    } else if (!(envelope.message() instanceof ShardMessage.StorageReport)) {
+    } else {
       router.suspectLeader(fromShard);
     }
     ShardLeader leader = leaders[toShard];

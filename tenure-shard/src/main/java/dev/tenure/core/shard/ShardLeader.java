@@ -226,15 +226,14 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Moved moved -> handleMoved(fromShard, moved);
       case Gather gather -> events.getRelocation().handleGather(fromShard, gather);
       case ShareReport report -> events.getShares().handleReport(report);
-      case StorageReport report -> leader.getMemory().recordStorageLevel(report.level());
       case HandBack handBack -> admission.handleHandBack(handBack);
       case FollowUpHandBack handBack -> {
         if (followUps != null) {
           followUps.handleHandBack(fromShard, handBack);
         }
       }
-      case NotLeader _ ->
-          throw new IllegalArgumentException("NotLeader is for the host, not for a shard");
+      case NotLeader _, StorageReport _ ->
+          throw new IllegalArgumentException(message + " is for the host, not for a shard");
     }
   }
 

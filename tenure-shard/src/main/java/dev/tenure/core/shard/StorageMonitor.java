@@ -2,7 +2,7 @@ package dev.tenure.core.shard;
 
 import dev.tenure.core.commit.Envelope;
 import dev.tenure.core.commit.ShardMessage.StorageReport;
-import dev.tenure.core.commit.TermMemory;
+import dev.tenure.core.commit.ShardStorage;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.store.StorageMeter;
@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Warns of a node's storage filling up, and once it is full tells the leaders of its shards,
+ * Warns of a node's storage filling up, and once it is full tells the replicas of its shards,
  * because a follower cannot refuse an entry. It has no timer while the level is normal. Event loop
  * only.
  */
@@ -35,7 +35,7 @@ final class StorageMonitor {
     }
     if (!isCheckScheduled) {
       isCheckScheduled = true;
-      host.environment.scheduler().schedule(TermMemory.REPORT_INTERVAL_NS, this::checkLevel);
+      host.environment.scheduler().schedule(ShardStorage.REPORT_INTERVAL_NS, this::checkLevel);
     }
   }
 
@@ -53,7 +53,7 @@ final class StorageMonitor {
     boolean isFull = reportedLevel.isAtLeast(StorageLevel.FULL);
     if (isFull) {
       for (int shard : host.getStores().keySet()) {
-        host.links.sendToLeader(
+        host.links.sendToReplicas(
             new Envelope(shard, shard, new StorageReport(reportedLevel)), Urgency.IMMEDIATE);
       }
     }

@@ -3,12 +3,15 @@ package dev.tenure.core.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.environment.Environment;
+import dev.tenure.core.environment.MemoryAccount;
+import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -209,6 +212,14 @@ class EventWindowTest {
   }
 
   private final class TestHost implements FlowHost {
+    private final MemoryAccount account =
+        new MemoryAccount(new ProcessTally(new AtomicLong()), 1 << 30);
+
+    @Override
+    public MemoryAccount getEventAccount() {
+      return account;
+    }
+
     @Override
     public int getShard() {
       return 0;

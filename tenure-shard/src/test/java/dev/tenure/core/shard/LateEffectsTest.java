@@ -152,7 +152,8 @@ class LateEffectsTest {
         .getLeader(1)
         .getLeaderTerm()
         .getMemory()
-        .recordStorageLevel(StorageLevel.FULL);
+        .getShardStorage()
+        .recordLevel(StorageLevel.FULL);
     Call call =
         submitRepeatedEvent((run, number) -> run.writeField(remote, 0, number == 1 ? 1 : 100));
 

@@ -100,7 +100,7 @@ class StaleRefusalTest {
 
   private void setStorageLevel(int shard, StorageLevel level) {
     ShardLeader leader = cluster.getLeaderNode(shard).host.getLeader(shard);
-    leader.getLeaderTerm().getMemory().recordStorageLevel(level);
+    leader.getLeaderTerm().getMemory().getShardStorage().recordLevel(level);
   }
 
   private static void assertRefused(Call call, String expectedPrefix) {

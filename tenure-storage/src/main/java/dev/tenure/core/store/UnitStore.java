@@ -185,11 +185,6 @@ public final class UnitStore implements UnitReader {
     return meter;
   }
 
-  /** Returns how full the node of this replica is. Event loop only. */
-  public StorageLevel getStorageLevel() {
-    return meter.getLevel();
-  }
-
   public int getUnitCount(ContextKey context) {
     RecordLog log = records.findLog(context);
     if (log != null) {

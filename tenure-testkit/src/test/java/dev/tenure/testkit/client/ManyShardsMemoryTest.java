@@ -19,8 +19,10 @@ import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +49,10 @@ class ManyShardsMemoryTest {
     public void replaceValue() {
       value = new byte[VALUE_BYTES];
       Tenure.getRandom().nextBytes(value);
+    }
+
+    public void publishValue(int byteCount) {
+      Tenure.publish("values", id, new byte[byteCount]);
     }
 
     public void addMember(Bucket member) {
@@ -97,6 +103,34 @@ class ManyShardsMemoryTest {
     setDiskHealth(SimulatedDisk.Health.WORKING);
     assertThat(writes.stream().map(cluster::await)).noneMatch(Outcome.Unknown.class::isInstance);
     buckets.forEach(bucket -> client.call(bucket, Bucket::replaceValue));
+  }
+
+  @Test
+  void messageForManySubscriptionsIsCopiedForAFewAtATime() {
+    Set<Integer> recipients = new HashSet<>();
+    IntStream.range(0, 40)
+        .forEach(index ->
+            client.subscribe("values", "reader" + index, byte[].class, _ -> recipients.add(index)));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    var _ = client.submit(buckets.getFirst(), Bucket::publishValue, 200_000);
+
+    for (int step = 0; step < 1_000; step++) {
+      int previousCount = recipients.size();
+      cluster.runFor(Duration.ofMillis(1));
+      assertThat((recipients.size() - previousCount) * 200_000L).isLessThan(HEAP_BYTES / 16);
+    }
+    assertThat(recipients).hasSize(40);
+  }
+
+  @Test
+  void burstBeyondTheMemoryOfRunningEventsIsQueued() {
+    List<CompletableFuture<Outcome<Void>>> writes = new ArrayList<>();
+    for (int round = 0; round < 15; round++) {
+      buckets.forEach(bucket -> writes.add(client.submit(bucket, Bucket::replaceValue)));
+    }
+
+    assertThat(writes.stream().map(cluster::await)).allMatch(Outcome.Committed.class::isInstance);
   }
 
   @Test

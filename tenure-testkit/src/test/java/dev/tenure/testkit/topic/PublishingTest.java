@@ -126,6 +126,26 @@ class PublishingTest {
   }
 
   @Test
+  void manyDiscardedMessagesAreDeletedAfterTheEventThatDisplacesThem() {
+    publishPadding("k", 10_000, 1);
+    for (int count = 0; count < 20; count++) {
+      publishPadding("k", 1, 1_000_000);
+    }
+    cluster.runUntilSettled();
+
+    assertThat(countStoredMessages())
+        .isEqualTo(subscriptions.listBacklogs().getFirst().messageCount())
+        .isLessThan(20);
+  }
+
+  private long countStoredMessages() {
+    return cluster.getNodes().stream()
+        .mapToLong(node -> node.getCounters().readGauges().get("store.message_records"))
+        .max()
+        .orElseThrow();
+  }
+
+  @Test
   void positionSurvivesTheSubscriberAndAPowerLoss() {
     publishText(TOPIC, "k", "first");
     subscribeUntilEmpty("s");
