@@ -164,27 +164,35 @@ final class InitializerSurvey {
     return field.getDeclaringClass().descriptorString() + field.getName();
   }
 
-  /** Takes the variables that are loaded since the previous statement as an assignment's input. */
+  /**
+   * Takes the variables that are loaded since the previous statement as an assignment's input. A
+   * compiler's null check looks like the end of a statement, so those since {@code this} count too.
+   */
   private void surveySources(MethodModel constructor, int lastParameterSlot) {
     Map<Integer, Set<Parameter>> sourcesBySlot = new HashMap<>();
     for (int slot = 1; slot <= lastParameterSlot; slot++) {
       sourcesBySlot.put(slot, new HashSet<>(List.of(new Parameter(constructor, slot))));
     }
     Set<Parameter> loaded = new HashSet<>();
+    Set<Parameter> loadedSinceThis = new HashSet<>();
     int uninitializedCount = 0;
     for (Instruction instruction : listInstructions(constructor)) {
       boolean endsStatement = true;
       switch (instruction) {
         case LoadInstruction load -> {
           loaded.addAll(sourcesBySlot.getOrDefault(load.slot(), Set.of()));
+          loadedSinceThis.addAll(loaded);
+          if (load.slot() == 0) {
+            loadedSinceThis.clear();
+          }
           endsStatement = false;
         }
         case StoreInstruction store ->
             sourcesBySlot.computeIfAbsent(store.slot(), _ -> new HashSet<>()).addAll(loaded);
-        case FieldInstruction store when store.opcode() == Opcode.PUTFIELD ->
-            sourcesByField
-                .computeIfAbsent(resolveField(store), _ -> new HashSet<>())
-                .addAll(loaded);
+        case FieldInstruction store when store.opcode() == Opcode.PUTFIELD -> {
+          loaded.addAll(loadedSinceThis);
+          sourcesByField.computeIfAbsent(resolveField(store), _ -> new HashSet<>()).addAll(loaded);
+        }
         case InvokeInstruction call when call.name().equalsString(ConstantDescs.INIT_NAME) -> {
           endsStatement = uninitializedCount == 0;
           if (endsStatement) {

@@ -27,6 +27,7 @@ class ChangedDeclarationsTest {
       value = {
         "''|freeSeats = capacity;",
         "''|freeSeats = Math.max(capacity - 1, 0);",
+        "''|freeSeats = Optional.of(1).map(id::repeat).orElseThrow().length();",
         ", int reserved|freeSeats = capacity - reserved;",
         ", int seats|if (seats == 0) { seats = capacity; } freeSeats = seats;"
       })
