@@ -1,5 +1,6 @@
 package dev.tenure.core.execution;
 
+import dev.tenure.core.collection.StoredEncodings;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
@@ -85,17 +86,36 @@ public final class FieldInspection {
   }
 
   private void writeField(String name, FieldModel field) {
-    Object value = instance.readField(field.getIndex());
-    output.writeName(name);
-    if (field.getKind() != FieldKind.COLLECTION || value == null) {
-      trees.writeValue(field.getCodec(), value, instance, output);
-      return;
-    }
     int entryLimit = extent == Extent.SUMMARY ? SUMMARY_ENTRY_LIMIT : Integer.MAX_VALUE;
-    if (trees.writeEntries(field.getCodec(), value, entryLimit, instance, output)) {
-      truncatedCounts.put(
-          name, value instanceof Map<?, ?> map ? map.size() : ((Collection<?>) value).size());
+    byte[] encoding;
+    try {
+      encoding = encodeField(name, field, entryLimit);
+    } catch (RuntimeException _) {
+      // A result has limits that a field lacks, and a value may name what a deployment has dropped.
+      encoding =
+          StoredEncodings.readEncoding(
+              field, instance, entryLimit, entryCount -> truncatedCounts.put(name, entryCount));
     }
+    output.writeName(name);
+    if (encoding == null) {
+      output.writeScalar(null);
+    } else {
+      trees.writeEncodedValue(field.getCodec(), encoding, output);
+    }
+  }
+
+  /** Returns the value that an event reads, encoded as a result. */
+  private byte[] encodeField(String name, FieldModel field, int entryLimit) {
+    Object value = instance.readField(field.getIndex());
+    if (field.getKind() != FieldKind.COLLECTION || value == null) {
+      return field.getCodec().encodeResult(value, instance);
+    }
+    byte[] encoding = trees.encodeEntries(field.getCodec(), value, entryLimit, instance);
+    int entryCount = value instanceof Map<?, ?> map ? map.size() : ((Collection<?>) value).size();
+    if (entryCount > entryLimit) {
+      truncatedCounts.put(name, entryCount);
+    }
+    return encoding;
   }
 
   /** Owners are not counted, so a truncated list of them has the entry count null. */

@@ -73,7 +73,7 @@ public final class SimulatedBackups {
     return cluster;
   }
 
-  static BackupFile verifyBackup(byte[] backup) throws IOException {
+  public static BackupFile verifyBackup(byte[] backup) throws IOException {
     return new BackupFile(() -> new ByteArrayInputStream(backup));
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Stores an enum constant as the id of its name, so that constants can be added and reordered. */
 @SuppressWarnings("EnumOrdinal") // Ordinals only index a table in memory.
@@ -35,6 +36,10 @@ final class EnumCodec extends ValueCodec {
     return constantsByName;
   }
 
+  @Nullable Enum<?> findConstant(int id) {
+    return (Enum<?>) constantsById.findValue(id);
+  }
+
   @Override
   void writeValue(Object value, ValueWriter writer) {
     writer.output.writeByte(Tag.ENUM).writeInt(idsByOrdinal[((Enum<?>) value).ordinal()]);
@@ -44,7 +49,7 @@ final class EnumCodec extends ValueCodec {
   Object readValue(int tag, ValueReader reader) {
     requireTag(tag, Tag.ENUM);
     int id = reader.input.readInt();
-    Object constant = constantsById.findValue(id);
+    Object constant = findConstant(id);
     if (constant == null) {
       throw new MalformedDataException(
           getType() + " has no constant with id " + Integer.toHexString(id));

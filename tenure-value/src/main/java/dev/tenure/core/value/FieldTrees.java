@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the values of a context's fields to {@linkplain Trees trees}, like an event's result. A
@@ -21,23 +20,12 @@ public final class FieldTrees {
     this.codecs = codecs;
   }
 
-  public void writeValue(
-      ValueCodec codec, @Nullable Object value, ContextResolver resolver, TreeWriter output) {
-    writeEncodedValue(codec, codec.encodeResult(value, resolver), output);
-  }
-
   /**
-   * Writes the first {@code entryLimit} entries of {@code container}, a collection or map. They are
-   * encoded one by one, since they may together exceed the size limit of a value.
-   *
-   * @return whether {@code container} has further entries
+   * Encodes the first {@code entryLimit} entries of {@code container}, a collection or map. They
+   * are encoded one by one, since they may together exceed the size limit of a value.
    */
-  public boolean writeEntries(
-      ValueCodec codec,
-      Object container,
-      int entryLimit,
-      ContextResolver resolver,
-      TreeWriter output) {
+  public byte[] encodeEntries(
+      ValueCodec codec, Object container, int entryLimit, ContextResolver resolver) {
     boolean isMap = codec instanceof MapCodec;
     ValueCodec firstCodec = codecs.getCodec(codec.getType().getArgument(0));
     ValueCodec lastCodec = isMap ? codecs.getCodec(codec.getType().getArgument(1)) : firstCodec;
@@ -53,11 +41,19 @@ public final class FieldTrees {
       }
       content.writeRaw(lastCodec.encodeResult(value, resolver));
     }
-    ByteWriter encoded =
-        new ByteWriter().writeByte(isMap ? Tag.LINKED_MAP : Tag.LIST).writeVarInt(entryCount);
-    writeEncodedValue(
-        codec, encoded.writeRaw(content.getBuffer(), 0, content.getSize()).toByteArray(), output);
-    return entries.hasNext();
+    return joinEntries(codec, entryCount, content);
+  }
+
+  /**
+   * Returns the encoding of a container of {@code codec} whose elements, or alternating keys and
+   * values, are encoded in {@code content}.
+   */
+  public static byte[] joinEntries(ValueCodec codec, int entryCount, ByteWriter content) {
+    return new ByteWriter()
+        .writeByte(codec instanceof MapCodec ? Tag.LINKED_MAP : Tag.LIST)
+        .writeVarInt(entryCount)
+        .writeRaw(content.getBuffer(), 0, content.getSize())
+        .toByteArray();
   }
 
   /** Returns the key of the entry {@code unitKey} as text, such as {@code {row: 3, seat: "B"}}. */
@@ -67,8 +63,9 @@ public final class FieldTrees {
     return text.toString();
   }
 
-  void writeEncodedValue(ValueCodec codec, byte[] bytes, TreeWriter output) {
-    TreeDecoder.decodeResult(
+  /** Writes {@code bytes}, which encode a result or a stored value, as a tree. */
+  public void writeEncodedValue(ValueCodec codec, byte[] bytes, TreeWriter output) {
+    TreeDecoder.decodeStoredValue(
         codecs,
         type -> membersByClass.computeIfAbsent(type, this::listAllMembers),
         codec.getType(),

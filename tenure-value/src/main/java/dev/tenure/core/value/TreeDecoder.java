@@ -5,21 +5,25 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes an event's result or exception to a {@linkplain Trees tree}. It holds no part of the
- * tree, which can be a thousand times larger than its encoding. Bytes that do not fit the type
- * cause a {@link MalformedDataException}.
+ * Decodes an event's result or exception, or a stored value, to a {@linkplain Trees tree}. It holds
+ * no part of the tree, which can be a thousand times larger than its encoding. Bytes that do not
+ * fit the type cause a {@link MalformedDataException}.
  */
 public final class TreeDecoder {
   private final ValueCodecs codecs;
   private final Function<Class<?>, TreeMembers> membersByClass;
   private final byte[] bytes;
   private final TreeWriter output;
+
+  /** Whether the value can name what a deployment has removed. */
+  private boolean isStoredValue;
 
   /** The results of {@link Trees#selectName} by its arguments, since it visits every class. */
   private final Map<List<Class<?>>, String> typeNames = new HashMap<>();
@@ -41,10 +45,18 @@ public final class TreeDecoder {
       ValueType type,
       byte[] bytes,
       TreeWriter output) {
+    new TreeDecoder(codecs, membersByClass, bytes, output).copyValue(type);
+  }
+
+  static void decodeStoredValue(
+      ValueCodecs codecs,
+      Function<Class<?>, TreeMembers> membersByClass,
+      ValueType type,
+      byte[] bytes,
+      TreeWriter output) {
     TreeDecoder decoder = new TreeDecoder(codecs, membersByClass, bytes, output);
-    ValueReader reader = decoder.openReader(0);
-    decoder.copyTree(codecs.getCodec(type), reader);
-    reader.requireEnd();
+    decoder.isStoredValue = true;
+    decoder.copyValue(type);
   }
 
   /** Writes a map of the fields that the application declares in an encoded exception's class. */
@@ -66,6 +78,12 @@ public final class TreeDecoder {
     output.endMap();
   }
 
+  private void copyValue(ValueType type) {
+    ValueReader reader = openReader(0);
+    copyTree(codecs.getCodec(type), reader);
+    reader.requireEnd();
+  }
+
   private ValueReader openReader(int offset) {
     return new ValueReader(bytes, offset, Trees.NO_CONTEXTS);
   }
@@ -82,11 +100,11 @@ public final class TreeDecoder {
   /** Skips the prefixes that a tree does not show. */
   private static int readContentTag(ValueReader reader) {
     int tag = reader.input.readByte();
-    while (tag == Tag.SHAPE || tag == Tag.CONTEXT_CLASS) {
-      reader.input.skipBytes(reader.input.readVarInt());
+    while (tag == Tag.SHAPE || tag == Tag.CONTEXT_CLASS || tag == Tag.CONSTANT) {
+      reader.input.skipBytes(tag == Tag.CONSTANT ? Integer.BYTES : reader.input.readVarInt());
       tag = reader.input.readByte();
     }
-    return tag;
+    return tag == Tag.COMPUTED_RECORD ? Tag.STRUCT : tag;
   }
 
   private void copyContent(ValueCodec codec, int tag, ValueReader reader) {
@@ -113,7 +131,12 @@ public final class TreeDecoder {
     }
   }
 
-  private static Object readScalar(ValueCodec codec, int tag, ValueReader reader) {
+  private Object readScalar(ValueCodec codec, int tag, ValueReader reader) {
+    if (isStoredValue && codec instanceof EnumCodec enumCodec && tag == Tag.ENUM) {
+      int id = reader.input.readInt();
+      Enum<?> constant = enumCodec.findConstant(id);
+      return constant == null ? formatRemovedName(id) : constant.name();
+    }
     Object value = codec.readValue(tag, reader);
     return value instanceof Enum<?> constant ? constant.name() : value;
   }
@@ -179,7 +202,7 @@ public final class TreeDecoder {
     return true;
   }
 
-  private static String readTextKey(ValueCodec keyCodec, ValueReader reader) {
+  private String readTextKey(ValueCodec keyCodec, ValueReader reader) {
     int tag = readContentTag(reader);
     return tag == Tag.CONTEXT || tag == Tag.REF
         ? ContextKey.readFrom(reader.input).getId()
@@ -244,11 +267,17 @@ public final class TreeDecoder {
       copyContent(codecs.getExactCodec(type), tag, reader);
       return;
     }
-    Class<?> subtype =
-        requireClass(
-            tag == Tag.CLASS_ID
-                ? codecs.findClass(reader.input.readInt())
-                : findClass(reader.readText()));
+    int classId = tag == Tag.CLASS_ID ? reader.input.readInt() : 0;
+    Class<?> found = tag == Tag.CLASS_ID ? codecs.findClass(classId) : findClass(reader.readText());
+    if (found == null && isStoredValue) {
+      Members.skipValue(reader.input);
+      output.beginMap();
+      output.writeName(Trees.TYPE_MEMBER);
+      output.writeScalar(formatRemovedName(classId));
+      output.endMap();
+      return;
+    }
+    Class<?> subtype = requireClass(found);
     ValueCodec codec = codecs.getExactCodec(ValueType.of(subtype));
     if (BuiltInClasses.containsClass(subtype)) {
       copyTree(codec, reader);
@@ -256,7 +285,7 @@ public final class TreeDecoder {
     }
     beginTypedMap(type.rawClass(), subtype);
     if (codec instanceof StructCodec struct) {
-      struct.requireTag(reader.input.readByte(), Tag.STRUCT);
+      struct.requireTag(readContentTag(reader), Tag.STRUCT);
       copyMembers(struct.getType().rawClass(), struct.getMembers(), reader);
     } else {
       output.writeName(Trees.VALUE_MEMBER);
@@ -278,6 +307,11 @@ public final class TreeDecoder {
         .filter(type -> type.getName().equals(name) || StoredNames.getStoredName(type).equals(name))
         .min(Comparator.comparing(type -> !StoredNames.getStoredName(type).equals(name)))
         .orElse(null);
+  }
+
+  /** Only the id remains of a class or enum constant that a deployment has removed. */
+  private static String formatRemovedName(int id) {
+    return "#" + HexFormat.of().toHexDigits(id);
   }
 
   private static Class<?> requireClass(@Nullable Class<?> type) {
