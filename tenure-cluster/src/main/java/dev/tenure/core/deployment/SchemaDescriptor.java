@@ -225,12 +225,13 @@ final class SchemaDescriptor {
   }
 
   /**
-   * The purges of stored formats up to 4 skipped each value that did not decode. They left no
-   * record in {@link #erasedFields}, so the next deployment repeats them.
+   * The purges of stored formats up to 4 skipped each value that did not decode, and those up to 8
+   * could leave an instance of a class without an owner. They left no record in {@link
+   * #erasedFields}, so the next deployment repeats them.
    */
   private boolean isPurged(Drop drop) {
     return !pendingDrops.contains(drop)
-        && (drop.kind() != Drop.Kind.MEMBER
+        && ((drop.kind() != Drop.Kind.MEMBER && drop.kind() != Drop.Kind.CLASS)
             || erasedFields.contains(drop.withKind(Drop.Kind.ERASED_MEMBER)));
   }
 
@@ -279,7 +280,7 @@ final class SchemaDescriptor {
     for (Drop drop : pendingDrops) {
       if (drop.kind() == Drop.Kind.FIELD) {
         purged.erasedFields.add(drop.withKind(Drop.Kind.ERASED_FIELD));
-      } else if (drop.kind() == Drop.Kind.MEMBER) {
+      } else if (drop.kind() == Drop.Kind.MEMBER || drop.kind() == Drop.Kind.CLASS) {
         purged.erasedFields.add(drop.withKind(Drop.Kind.ERASED_MEMBER));
       }
     }

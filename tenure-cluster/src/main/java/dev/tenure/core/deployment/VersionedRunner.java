@@ -116,6 +116,11 @@ public final class VersionedRunner implements EventRunner {
   }
 
   @Override
+  public boolean hasDroppedSubclass(int rootId) {
+    return latest.application.runner().hasDroppedSubclass(rootId);
+  }
+
+  @Override
   public String describeContext(ContextKey context) {
     return latest.application.runner().describeContext(context);
   }

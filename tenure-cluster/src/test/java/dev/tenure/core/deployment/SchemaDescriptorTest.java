@@ -44,6 +44,9 @@ class SchemaDescriptorTest {
   interface Asset {}
 
   @Context
+  static class GoldCard extends Card {}
+
+  @Context
   static class Card extends Identified implements Asset {}
 
   @Context
@@ -312,6 +315,23 @@ class SchemaDescriptorTest {
 
     assertThat(earlier.getPendingDrops()).isEmpty();
     assertThat(repeating.getPendingDrops()).hasSize(1).isEqualTo(dropping.getPendingDrops());
+    assertThat(finished.evolveTo(running, List.of()).getPendingDrops()).isEmpty();
+  }
+
+  @Test
+  void classPurgeOfAnEarlierReleaseIsRepeatedOnce() {
+    SchemaDescriptor running = describe(Account.class, Card.class);
+    SchemaDescriptor dropping =
+        describe(Account.class, Card.class, GoldCard.class).evolveTo(running, List.of("GoldCard"));
+    SchemaDescriptor earlier =
+        new SchemaDescriptor(
+            dropping.getClasses(), List.of(), false, dropping.getIdentities(), QueuedValues.EMPTY);
+
+    SchemaDescriptor repeating = earlier.evolveTo(running, List.of());
+    SchemaDescriptor finished = SchemaDescriptor.decode(repeating.finishPurge().encode());
+
+    assertThat(repeating.getPendingDrops()).hasSize(1).isEqualTo(dropping.getPendingDrops());
+    assertThat(finished.listDrops()).hasSize(1);
     assertThat(finished.evolveTo(running, List.of()).getPendingDrops()).isEmpty();
   }
 

@@ -10,6 +10,7 @@ import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.FieldKind;
 import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.schema.Schema;
+import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.FieldTrees;
@@ -35,6 +36,7 @@ final class ApplicationCatalog implements ContextCatalog {
   private final Schema schema;
   private final MethodLookup methods;
   private final List<Drop> drops;
+  private final List<Drop> droppedClasses;
   private final List<Drop> dropsOfAllVersions;
   private final IdTable<ContextClass> classesById;
   private final RegionalRulesListener rulesListener;
@@ -54,6 +56,7 @@ final class ApplicationCatalog implements ContextCatalog {
         new LostIdentityCheck(schema.getCodecs(), history.classesWithLostIdentity());
     this.methods = new MethodLookup(this, history.formerCalls());
     this.drops = history.drops();
+    this.droppedClasses = drops.stream().filter(drop -> drop.kind() == Drop.Kind.CLASS).toList();
     this.dropsOfAllVersions = history.purges().stream().map(VersionHistory.Purge::drop).toList();
     ClassLevels levels = new ClassLevels(schema.getClasses());
     Map<Integer, ContextClass> classes = new HashMap<>();
@@ -136,6 +139,31 @@ final class ApplicationCatalog implements ContextCatalog {
               + " is an instance of a dropped class; assign another value to the field that holds it");
     }
     return contextClass;
+  }
+
+  /** Returns whether a deployment has dropped the context class {@code classId}. */
+  boolean isClassDropped(int classId) {
+    return droppedClasses.stream().anyMatch(drop -> drop.classId() == classId);
+  }
+
+  /** Returns whether the hierarchy {@code rootId} can have an instance of a dropped class. */
+  boolean hasDroppedSubclass(int rootId) {
+    return droppedClasses.stream().anyMatch(drop -> drop.memberId() == rootId);
+  }
+
+  /** Returns whether {@code context} is stored, and is an instance of a dropped class. */
+  boolean isDroppedInstance(ContextUnits context) {
+    return !droppedClasses.isEmpty()
+        && context.isResident()
+        && isClassDropped(context.peekHeader().classId());
+  }
+
+  /**
+   * Returns whether {@code context} exists for the application. An instance of a dropped class is
+   * stored only so that no field's reference dangles.
+   */
+  boolean isLiveContext(ContextUnits context) {
+    return context.isResident() && !isDroppedInstance(context);
   }
 
   @Override

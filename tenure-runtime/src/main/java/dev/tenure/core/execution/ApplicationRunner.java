@@ -102,6 +102,11 @@ public final class ApplicationRunner implements EventRunner {
   }
 
   @Override
+  public boolean hasDroppedSubclass(int rootId) {
+    return catalog.hasDroppedSubclass(rootId);
+  }
+
+  @Override
   public String describeContext(ContextKey context) {
     return catalog.describeContext(context);
   }

@@ -128,7 +128,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
    */
   @Nullable Object findContext(ContextKey key) {
     ContextUnits units = transaction.openContext(key);
-    if (!units.isResident()) {
+    if (!catalog.isLiveContext(units)) {
       return null;
     }
     ContextInstance instance = getInstance(key);

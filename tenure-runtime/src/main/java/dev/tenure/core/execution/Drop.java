@@ -30,7 +30,10 @@ public record Drop(Kind kind, int classId, int memberId) {
     ADDED_COLLECTION,
     /** Any other collection field that starts unassigned, while the running version lacks it. */
     RETIRED_COLLECTION,
-    /** A {@code MEMBER} whose purge has finished. Stored formats 1 to 4 have no such record. */
+    /**
+     * A {@code MEMBER} or {@code CLASS} whose purge has finished. Stored formats 1 to 4 have no
+     * such record, and those up to 8 none for a class.
+     */
     ERASED_MEMBER
   }
 

@@ -38,7 +38,9 @@ final class FilterEvent {
         id -> {
           ContextUnits context = transaction.openContext(new ContextKey(filter.rootId(), id));
           ClassModel concrete =
-              context.isResident() ? schema.findClass(context.peekHeader().classId()) : null;
+              table.getCatalog().isLiveContext(context)
+                  ? schema.findClass(context.peekHeader().classId())
+                  : null;
           if (concrete != null
               && model.getType().isAssignableFrom(concrete.getType())
               && (!filter.isUnownedOnly() || graph.readOwners(context, 1).isEmpty())) {

@@ -52,6 +52,14 @@ final class GraphCompletion {
     Map<ContextUnits, List<Unit>> contents = new LinkedHashMap<>();
     transaction.forEachBatchingMisses(
         deleted, context -> contents.put(context, releaseMembers(context)));
+    transaction.forEachBatchingMisses(
+        graph.getChangedMembers(),
+        member -> {
+          if (!deleted.contains(member) && isReleasedDroppedInstance(member)) {
+            contents.put(member, member.listUnitsToDelete(UnitKeys.DOMINANCE, UnitKeys.END));
+            deleted.add(member);
+          }
+        });
     listRecordedOwners(contents)
         .forEach((owner, members) -> requireStaleEdges(owner, members, contents.values()));
     SystemEvents.sendDominatorTasks(
@@ -60,6 +68,15 @@ final class GraphCompletion {
     if (transaction.getView().isPlacedByOwnership()) {
       placeNewContexts();
     }
+  }
+
+  /**
+   * Returns whether {@code member} is of a dropped class, and has neither an owner nor state. State
+   * can have any size, so the unfinished {@link StatePurge} deletes an instance that has some.
+   */
+  private boolean isReleasedDroppedInstance(ContextUnits member) {
+    return catalog.isDroppedInstance(member)
+        && member.scanUnits(UnitKeys.FIELDS, UnitKeys.END, false, 1).isEmpty();
   }
 
   /** Removes the edges to the members of {@code owner}, and returns all its units. */

@@ -68,26 +68,38 @@ final class Recipients {
   }
 
   /**
-   * Returns false if {@code followUp}, which this run executes, is a timer whose target was
-   * deleted. Only an incarnation proves that the target has existed.
+   * Returns false if {@code followUp}, which this run executes, {@link #hasEnded}.
    *
    * @throws ContextNotFoundException if the id of another recipient has been reused
    */
   boolean checkRecipients(FollowUp followUp) {
+    if (hasEnded(followUp)) {
+      return false;
+    }
     for (Recipient recipient : followUp.recipients()) {
       ContextUnits units = transaction.openContext(recipient.context());
-      if (units.isResident() && isAddressed(recipient, units.peekHeader())) {
-        continue;
-      }
-      if (followUp.isTimer()
-          && recipient.context().equals(followUp.invocation().target())
-          && recipient.incarnation() != null) {
-        return false;
-      } else if (units.isResident()) {
+      if (table.getCatalog().isLiveContext(units) && !isAddressed(recipient, units.peekHeader())) {
         throw new ContextNotFoundException(describeMismatch(recipient));
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether {@code followUp} is a timer whose target was deleted. Only an incarnation
+   * proves that the target has existed.
+   */
+  boolean hasEnded(FollowUp followUp) {
+    for (Recipient recipient : followUp.recipients()) {
+      if (followUp.isTimer()
+          && recipient.incarnation() != null
+          && recipient.context().equals(followUp.invocation().target())) {
+        ContextUnits units = transaction.openContext(recipient.context());
+        return !table.getCatalog().isLiveContext(units)
+            || !isAddressed(recipient, units.peekHeader());
+      }
+    }
+    return false;
   }
 
   /** A context of format 1 was created before the upgrade, so no later context has replaced it. */

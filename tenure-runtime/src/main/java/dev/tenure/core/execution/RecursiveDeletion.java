@@ -63,9 +63,12 @@ final class RecursiveDeletion {
     return selected;
   }
 
-  /** Reads, and so guards, few owners beyond the first that remains. */
+  /**
+   * Reads, and so guards, few owners beyond the first that remains. {@link GraphCompletion} deletes
+   * an instance of a dropped class, whose members stay.
+   */
   private boolean isOrphan(ContextUnits member) {
-    for (int limit = INITIAL_OWNER_LIMIT; member.isResident(); limit *= 2) {
+    for (int limit = INITIAL_OWNER_LIMIT; table.getCatalog().isLiveContext(member); limit *= 2) {
       List<ContextKey> owners = graph.readOwners(member, limit);
       if (!owners.stream().allMatch(this::isDeleted)) {
         return false;

@@ -112,7 +112,6 @@ public final class StatePurge {
   /** Returns the start key of the rest of {@code task}, or null if it is finished. */
   private byte @Nullable [] performTask(Task task, int unitLimit) {
     ContextUnits context = table.getTransaction().openContext(task.context());
-    context.claimHeader();
     if (!context.isResident()) {
       return null;
     }
@@ -141,8 +140,8 @@ public final class StatePurge {
       }
       remainingUnits -= units.size();
     }
-    // A context that a field still holds stays without state, so that no reference dangles.
-    if (isClassDropped(classId) && graph.readOwners(context, 1).isEmpty()) {
+    // A context that a field still holds stays without state until its last owner releases it.
+    if (catalog.isClassDropped(classId) && graph.readOwners(context, 1).isEmpty()) {
       completion.addDeletedContext(context);
     }
     return null;
@@ -205,15 +204,10 @@ public final class StatePurge {
                     .forEach(_ -> graph.removeReference(context, entry.getKey())));
   }
 
-  private boolean isClassDropped(int classId) {
-    return catalog.getDrops().stream()
-        .anyMatch(drop -> drop.kind() == Drop.Kind.CLASS && drop.classId() == classId);
-  }
-
   /** Returns the ranges to purge in an instance of {@code classId}, in ascending order. */
   private List<Range> listRanges(int classId) {
     List<Range> ranges = new ArrayList<>();
-    if (isClassDropped(classId)) {
+    if (catalog.isClassDropped(classId)) {
       ranges.add(createRange(UnitKeys.FIELDS, null));
       ranges.add(createRange(UnitKeys.ENTRIES, null));
       return ranges;

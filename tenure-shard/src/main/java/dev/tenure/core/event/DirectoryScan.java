@@ -48,7 +48,8 @@ final class DirectoryScan {
     return input.origin() == EventInput.Origin.CLIENT && ScanRequest.isScan(input.payload());
   }
 
-  static RunResult runScan(LeaderTerm leader, EventInput input, int shardCount) {
+  static RunResult runScan(EventCoordinator events, EventInput input, int shardCount) {
+    LeaderTerm leader = events.leader;
     ScanRequest request;
     try {
       request = ScanRequest.decode(input.payload());
@@ -60,6 +61,10 @@ final class DirectoryScan {
           "a scan of shard " + request.shard() + " must run on that shard's event loop");
     }
     ScanResult result = new DirectoryScan(leader, request, shardCount).scanContexts();
+    if (events.runner.hasDroppedSubclass(request.rootId())) {
+      // The directory has no classes, so the client's filter has to check every id.
+      result = new ScanResult(result.ids(), result.ids(), result.next());
+    }
     return new RunResult.Planned(new Footprint(new ArrayList<>()), false, result.encode());
   }
 

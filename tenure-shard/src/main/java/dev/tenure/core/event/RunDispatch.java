@@ -29,7 +29,7 @@ final class RunDispatch {
         return DryRun.runEvent(events.runner, input, runView);
       }
       return DirectoryScan.isScan(input)
-          ? DirectoryScan.runScan(events.leader, input, runView.getShardLayout().hashShardCount())
+          ? DirectoryScan.runScan(events, input, runView.getShardLayout().hashShardCount())
           : events.runner.runEvent(input, runView);
     } catch (RuntimeException | RunAbortedError | StackOverflowError e) {
       LOG.error("The runtime failed while shard {} planned an event", events.leader.getShard(), e);

@@ -37,6 +37,11 @@ public interface EventRunner {
     return context.toString();
   }
 
+  /** Returns whether the class hierarchy {@code rootId} can have an instance of a dropped class. */
+  default boolean hasDroppedSubclass(int rootId) {
+    return false;
+  }
+
   /** Returns whether a shard runs no event until the application is installed in its store. */
   default boolean needsInstallation() {
     return false;
