@@ -115,7 +115,9 @@ final class Outbox implements SharedRefreshes.FollowUps {
     }
     Duration minDelay = MAX_DELAY.negated();
     Instant dueTime = input.getTime().plus(delay.compareTo(minDelay) < 0 ? minDelay : delay);
-    FollowUp followUp = new FollowUp(invocation, !delay.isZero(), List.of());
+    FollowUp followUp =
+        new FollowUp(
+            invocation, /* isTimer= */ invocation.kind() == Invocation.Kind.CALL, List.of());
     byte[] key = addFollowUp(OutboxKeys.DueTime.of(dueTime, input.timeUs()), followUp);
     if (invocation.kind() == Invocation.Kind.CALL) {
       addCall(new SentCall(invocation, 0, followUp.isTimer(), key));
@@ -197,6 +199,26 @@ final class Outbox implements SharedRefreshes.FollowUps {
       outbox.deleteUnit(key);
     }
     return isPending;
+  }
+
+  /**
+   * Removes those of the coordinator's timers with {@code keys} whose target was deleted, and
+   * returns their count.
+   */
+  int removeEndedTimers(List<byte[]> keys) {
+    transaction.getView().omitLargeFields();
+    ContextUnits outbox = openLocalContext(SystemContexts.OUTBOX);
+    List<byte[]> endedKeys = new ArrayList<>();
+    transaction.forEachBatchingMisses(
+        keys,
+        key -> {
+          byte[] value = outbox.readUnit(key);
+          if (value != null && recipients.hasEnded(FollowUp.decode(value))) {
+            endedKeys.add(key);
+          }
+        });
+    endedKeys.forEach(outbox::deleteUnit);
+    return endedKeys.size();
   }
 
   /**

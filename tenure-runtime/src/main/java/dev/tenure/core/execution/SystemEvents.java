@@ -41,6 +41,7 @@ public final class SystemEvents {
   private static final int MIGRATION_CALL = 13;
   private static final int LIST_MEMBERS = 14;
   private static final int RELOCATE = 15;
+  private static final int REMOVE_ENDED_TIMERS = 21;
   private static final int INDEX_STEP = 29;
   private static final int EDIT_TOKENS = 30;
   private static final int REVOKE_LOCALLY = 40;
@@ -133,6 +134,18 @@ public final class SystemEvents {
   public static byte[] encodeListDeadLetters(String previousId) {
     return Invocation.ofSystemEvent(
             SystemContexts.DEAD_LETTERS, LIST_DEAD_LETTERS, HexFormat.of().parseHex(previousId))
+        .encode();
+  }
+
+  /**
+   * Returns the payload of an event that removes those of its shard's timers with {@code keys}
+   * whose target was deleted. Its result is their count, as a variable-width integer.
+   */
+  public static byte[] encodeRemoveEndedTimers(List<byte[]> keys) {
+    ByteWriter arguments =
+        new ByteWriter().writeList(keys, (key, output) -> output.writeBytes(key));
+    return Invocation.ofSystemEvent(
+            SystemContexts.OUTBOX, REMOVE_ENDED_TIMERS, arguments.toByteArray())
         .encode();
   }
 
@@ -299,6 +312,10 @@ public final class SystemEvents {
       case LIST_DEAD_LETTERS ->
           new ByteWriter()
               .writeList(outbox.listDeadLetters(invocation.arguments()), Unit::writeTo)
+              .toByteArray();
+      case REMOVE_ENDED_TIMERS ->
+          new ByteWriter()
+              .writeVarInt(outbox.removeEndedTimers(arguments.readList(ByteReader::readBytes)))
               .toByteArray();
       case STORE_DEAD_LETTER -> {
         outbox.storeDeadLetter(arguments.readBytes(), arguments.readString());

@@ -133,6 +133,7 @@ public final class FollowUpScheduler {
   private final FollowUpRefusals refusals;
   private final OutboxCursor cursor;
   private final FollowUpHandDowns handDowns;
+  private final TimerSweeper timerSweeper;
   private final Map<StreamId, Stream> streams = new HashMap<>();
   private final ArrayDeque<Stream> readyStreams = new ArrayDeque<>();
   private final SuspensionQueues<Stream> suspendedStreams;
@@ -153,6 +154,7 @@ public final class FollowUpScheduler {
     this.refusals = new FollowUpRefusals(leader);
     this.cursor = new OutboxCursor(leader.getStore());
     this.handDowns = new FollowUpHandDowns(leader, events);
+    this.timerSweeper = new TimerSweeper(leader, events);
     this.suspendedStreams = new SuspensionQueues<>(leader, this::addReadyStream);
     this.parkedStreams = new ParkedStreams(leader, cursor, this::scheduleScan);
     scheduleScan();
@@ -202,6 +204,7 @@ public final class FollowUpScheduler {
 
   private void startDueEvents() {
     isScanScheduled = false;
+    timerSweeper.startIfNeeded();
     if (wakeUp != null) {
       wakeUp.cancel();
     }

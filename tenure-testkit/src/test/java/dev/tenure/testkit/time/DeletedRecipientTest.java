@@ -18,6 +18,7 @@ import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +58,37 @@ class DeletedRecipientTest extends RecorderScenario {
     assertThat(cluster.listDeadLetters())
         .extracting(DeadLetter::method)
         .containsExactly("Recorder.addValue");
+  }
+
+  @Test
+  void timerWithoutADelayEndsWithItsTarget() {
+    client.call(sender, Recorder::scheduleValueAndDelete, Duration.ZERO);
+    cluster.runUntilSettled();
+
+    assertThat(cluster.listDeadLetters()).isEmpty();
+    assertThat(getLeaderStore(0).getAllUnits(SystemContexts.OUTBOX)).isEmpty();
+  }
+
+  @Test
+  void timersOfDeletedContextsFreeTheirStorageBeforeTheyAreDue() {
+    Ref<Recorder> deleted = createRecorder(findShardOnOtherNode(0));
+    int timerCount = 1_000;
+    for (Ref<Recorder> target : List.of(sender, deleted, remote)) {
+      runConcurrently(
+          timerCount,
+          index -> client.submit(sender, Recorder::scheduleValue, target, DELAY, index));
+    }
+    client.call(deleted, Recorder::delete);
+    recreateContext(remote);
+    client.call(sender, Recorder::scheduleValue, remote, DELAY, -1);
+
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(getLeaderStore(0).getAllUnits(SystemContexts.OUTBOX)).hasSize(timerCount + 1);
+    cluster.advanceClock(DELAY);
+    assertThat(client.call(sender, Recorder::getValues)).hasSize(timerCount);
+    assertThat(client.call(remote, Recorder::getValues)).containsExactly(-1);
+    assertThat(cluster.listDeadLetters()).isEmpty();
   }
 
   @Test

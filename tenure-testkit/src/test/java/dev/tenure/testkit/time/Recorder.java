@@ -203,6 +203,11 @@ public class Recorder {
     scheduleValue(target, Duration.ofDays(1), valueCount);
   }
 
+  public void scheduleValueAndDelete(Duration delay) {
+    scheduleValue(Tenure.getRef(this), delay, 1);
+    delete();
+  }
+
   public void sendAndScheduleValues(Ref<Recorder> target) {
     sendValue(target, 0);
     scheduleValue(target, Duration.ZERO, 1);

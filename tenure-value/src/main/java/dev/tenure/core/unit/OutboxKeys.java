@@ -70,7 +70,12 @@ public final class OutboxKeys {
 
   /** Returns a key after all follow-ups with no delay, and before all timers. */
   public static byte[] createTimerLowerBound() {
-    return new ByteWriter(Long.BYTES).writeLong(1).toByteArray();
+    return createLowerBound(1);
+  }
+
+  /** Returns a key that precedes exactly the timers that are due from {@code dueMs} on. */
+  public static byte[] createLowerBound(long dueMs) {
+    return new ByteWriter(Long.BYTES).writeLong(dueMs).toByteArray();
   }
 
   public static boolean isTimer(byte[] key) {
