@@ -28,7 +28,7 @@ final class KeyGaps {
    * as a queue's indexes or one tenant's timestamps, end at such a gap.
    */
   void addGapsAfter(ContextKey context, byte[] key, UndoIndex undoIndex) {
-    byte[] prefixEnd = UnitKeys.MAX;
+    byte[] prefixEnd = UnitKeys.STORE_END;
     while (true) {
       List<Unit> lastUnits = store.scanUnits(context, key, prefixEnd, /* isDescending= */ true, 1);
       if (lastUnits.isEmpty()) {
@@ -56,9 +56,11 @@ final class KeyGaps {
     return nextKey;
   }
 
-  /** Returns the start of the first gap that has not been skipped, or {@link UnitKeys#MAX}. */
+  /**
+   * Returns the start of the first gap that has not been skipped, or {@link UnitKeys#STORE_END}.
+   */
   byte[] getNextStart() {
-    return endsByStart.isEmpty() ? UnitKeys.MAX : endsByStart.firstKey();
+    return endsByStart.isEmpty() ? UnitKeys.STORE_END : endsByStart.firstKey();
   }
 
   void clearGaps() {
@@ -66,8 +68,8 @@ final class KeyGaps {
   }
 
   private void addGap(ContextKey context, byte[] start, UndoIndex undoIndex) {
-    List<Unit> nextUnits = store.scanUnits(context, start, UnitKeys.MAX, false, 1);
-    byte[] end = nextUnits.isEmpty() ? UnitKeys.MAX : nextUnits.getFirst().key();
+    List<Unit> nextUnits = store.scanUnits(context, start, UnitKeys.STORE_END, false, 1);
+    byte[] end = nextUnits.isEmpty() ? UnitKeys.STORE_END : nextUnits.getFirst().key();
     // The removal of a unit may not have committed yet.
     byte[] changedKey = undoIndex.findChangedKey(context, start);
     if (changedKey != null && UnitKeys.compare(changedKey, end) < 0) {

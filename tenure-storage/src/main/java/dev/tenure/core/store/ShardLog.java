@@ -3,6 +3,7 @@ package dev.tenure.core.store;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.replication.Replica;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -157,7 +158,9 @@ public final class ShardLog {
       byte @Nullable [] valueData,
       int valueOffset,
       int valueLength) {
-    assert valueData == null || UnitKeys.compare(keyData, keyOffset, keyLength, UnitKeys.MAX) < 0
+    assert valueData == null
+            || context.equals(SystemContexts.DISPLACEMENTS)
+            || UnitKeys.compare(keyData, keyOffset, keyLength, UnitKeys.MAX) < 0
         : "a key of " + context + " is not below UnitKeys.MAX";
     WriteReader lastWrite = beginWrite(context, keyData, keyOffset, keyLength);
     openEntry.buffers.writes.finishWrite(valueData, valueOffset, valueLength, lastWrite);

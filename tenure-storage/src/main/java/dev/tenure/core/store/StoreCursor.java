@@ -122,7 +122,7 @@ final class StoreCursor implements SnapshotCursor {
       store.evictSessions();
     }
     nextKey = gaps.skipGaps(nextKey);
-    if (Arrays.equals(nextKey, UnitKeys.MAX)) {
+    if (Arrays.equals(nextKey, UnitKeys.STORE_END)) {
       return false;
     }
     byte[] changedKey = undoIndex.findChangedKey(context, nextKey);
@@ -135,7 +135,7 @@ final class StoreCursor implements SnapshotCursor {
     }
     nextKey = endKey;
     if (changedKey == null) {
-      return !Arrays.equals(endKey, UnitKeys.MAX);
+      return !Arrays.equals(endKey, UnitKeys.STORE_END);
     } else if (chunk.getByteCount() < targetBytes) {
       byte[] value = undoIndex.readCommittedValue(context, changedKey);
       if (value != null) {

@@ -136,7 +136,7 @@ public final class UnitStore implements UnitReader {
   }
 
   public List<Unit> getAllUnits(ContextKey context) {
-    return scanUnits(context, UnitKeys.MIN, UnitKeys.MAX, false, Integer.MAX_VALUE);
+    return scanUnits(context, UnitKeys.MIN, UnitKeys.STORE_END, false, Integer.MAX_VALUE);
   }
 
   /**

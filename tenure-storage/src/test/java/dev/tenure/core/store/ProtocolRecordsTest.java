@@ -118,6 +118,29 @@ class ProtocolRecordsTest extends ReplicatedStoreFixture {
   }
 
   @Test
+  void snapshotHasTheDisplacementsOfEveryClassId() {
+    leader.onLeadershipAcquired(this, 1);
+    int recordCount = 3_000;
+    for (int index = 0; index < recordCount; index++) {
+      ContextKey context = new ContextKey(index % 2 == 0 ? -1 : 1_000, "c" + index);
+      log.writeUnit(SystemContexts.DISPLACEMENTS, context.encode(), new byte[100]);
+    }
+    log.endAtomicWrites();
+    log.appendOpenEntry();
+    while (!uncommitted.isEmpty()) {
+      commitEntry();
+    }
+
+    ReplicatedStore restored = new ReplicatedStore(this, this);
+    SnapshotCursor cursor = leader.openSnapshot();
+    for (byte[] chunk = cursor.readChunk(8_000); chunk != null; chunk = cursor.readChunk(8_000)) {
+      restored.restoreChunk(chunk);
+    }
+
+    assertThat(restored.getStore().getAllUnits(SystemContexts.DISPLACEMENTS)).hasSize(recordCount);
+  }
+
+  @Test
   void deferredWriterMayNotWriteRecords() {
     leader.onLeadershipAcquired(this, 1);
     log.deferWrites(() -> {

@@ -19,8 +19,13 @@ public final class UnitKeys {
   /** The lower bound of all keys. */
   public static final byte[] MIN = {};
 
-  /** The exclusive upper bound of all keys. */
+  /**
+   * The exclusive upper bound of all keys, except those of {@link SystemContexts#DISPLACEMENTS}.
+   */
   public static final byte[] MAX = {(byte) 0xFF};
+
+  /** The exclusive upper bound of all keys in a store, which include encoded context keys. */
+  public static final byte[] STORE_END = {-1, -1, -1, -1, -1, -1};
 
   public static final Comparator<byte[]> ORDER = UnitKeys::compare;
 
