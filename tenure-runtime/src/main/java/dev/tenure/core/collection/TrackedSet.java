@@ -55,8 +55,9 @@ class TrackedSet extends RangeSet<@Nullable Object> {
   }
 
   /**
-   * A set assumes that an uncached element is present. A map has to read the value, which may own
-   * contexts, and so may a stored key.
+   * A set assumes that an uncached element is present, unless its size is zero, which bounds the
+   * guesses of a loop. A map has to read the value, which may own contexts, and so may a stored
+   * key.
    */
   private byte @Nullable [] readForRemoval(byte[] key) {
     if (isKeySet
@@ -64,6 +65,7 @@ class TrackedSet extends RangeSet<@Nullable Object> {
             && store.getField().mayHoldContexts())) {
       return store.getUnits().readUnit(key);
     }
-    return store.getUnits().isUnitPresentOrAssume(key, true) ? NO_MEMBERS : null;
+    boolean isAssumedPresent = store.getSizeCounter().peekValue() > 0;
+    return store.getUnits().isUnitPresentOrAssume(key, isAssumedPresent) ? NO_MEMBERS : null;
   }
 }

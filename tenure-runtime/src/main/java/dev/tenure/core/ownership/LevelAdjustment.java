@@ -17,10 +17,11 @@ import java.util.PriorityQueue;
  * Restores {@code level(owner) < level(member)} for one new edge that violates it. That invariant,
  * on every edge, is the proof that the graph has no cycle.
  *
- * <p>An owner that the run created is lowered if there is room, which touches nothing else: a new
- * root above a large tree costs constant time. Otherwise the member and its descendants are raised
- * as far as needed. Levels increase along any path from the member back to the owner, so the raise
- * follows every such path, and arrives at the owner exactly if the edge would close a cycle.
+ * <p>An owner that the run created, or whose own owners it has changed, is lowered if there is
+ * room, which writes nothing else: a new root above a large tree costs constant time, as does each
+ * step that reverses a chain. Otherwise the member and its descendants are raised as far as needed.
+ * Levels increase along any path from the member back to the owner, so the raise follows every such
+ * path, and arrives at the owner exactly if the edge would close a cycle.
  */
 final class LevelAdjustment {
   /** The room that a raise leaves after the owner's level, for later insertions. */
@@ -31,6 +32,9 @@ final class LevelAdjustment {
    * use little room.
    */
   private static final long MEMBER_DISTANCE = 1 << 6;
+
+  /** A stored context with this many owners is not lowered, which would have to read them all. */
+  private static final int MANY_OWNERS = 4;
 
   private final OwnershipGraph graph;
   private final ContextUnits newOwner;
@@ -53,7 +57,9 @@ final class LevelAdjustment {
 
   /** Writes the new levels, or throws {@link OwnershipException} before it has written any. */
   void restoreOrder() {
-    if (newOwner.isNew() && !newOwner.equals(newMember) && tryLowerOwner()) {
+    if ((newOwner.isNew() || graph.getChangedMembers().contains(newOwner))
+        && !newOwner.equals(newMember)
+        && tryLowerOwner()) {
       return;
     }
     planRaise(newOwner, getLevel(newOwner), newMember);
@@ -88,8 +94,15 @@ final class LevelAdjustment {
 
   private boolean tryLowerOwner() {
     long floor = 0;
-    for (ContextKey ownerKey : graph.readOwners(newOwner, Integer.MAX_VALUE)) {
-      floor = Math.max(floor, getLevel(graph.getTransaction().openContext(ownerKey)));
+    int limit = newOwner.isNew() ? Integer.MAX_VALUE : MANY_OWNERS;
+    List<ContextKey> ownerKeys = graph.readOwners(newOwner, limit);
+    if (ownerKeys.size() == limit) {
+      return false;
+    }
+    for (ContextKey ownerKey : ownerKeys) {
+      // A forced recovery can leave an edge without its owner.
+      ContextUnits owner = graph.findContext(ownerKey);
+      floor = Math.max(floor, owner == null ? 0 : getLevel(owner));
     }
     boolean hasRoom = getLevel(newMember) > floor + 1;
     if (hasRoom) {

@@ -8,6 +8,7 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.SplitCounter;
 import dev.tenure.core.unit.SystemContexts;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ final class PlanCorrections {
   void addCorrections(int shard, List<Correction> corrections, Planner planner) {
     LeaderTerm leader = events.leader;
     UnitCache cache = events.nodeState.getCache();
+    if (corrections.stream().anyMatch(PlanCorrections::isEntryValue)) {
+      planner.recordCorrectedEntry(shard);
+    }
     for (Correction correction : corrections) {
       ContextKey context = correction.context();
       if (correction.kind() == Correction.Kind.REFUSAL) {
@@ -72,6 +76,12 @@ final class PlanCorrections {
   /** Returns whether the request has an outcome, or may no longer get one from this coordinator. */
   boolean isSuperseded() {
     return isSuperseded;
+  }
+
+  private static boolean isEntryValue(Correction correction) {
+    return !correction.context().isSystem()
+        && correction.kind() == Correction.Kind.VALUE
+        && UnitKeys.hasPrefix(correction.key(), UnitKeys.ENTRIES);
   }
 
   private static boolean isMarker(Correction correction) {

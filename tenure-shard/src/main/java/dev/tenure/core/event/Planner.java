@@ -84,6 +84,7 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   private Set<Integer> fetchedShards = Set.of();
   private @Nullable FetchedSlices fetchedSlices;
   private int homeFetchCount;
+  private int homeCorrectionCount;
   private int fetchCount;
   private int partialFetchCount;
   private boolean isFinished;
@@ -104,6 +105,14 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   /** Passes the result of the first complete run to {@code onResult}, possibly before returning. */
   @Override
   public void planEvent(Consumer<RunResult> onResult) {
+    if (homeCorrectionCount > MAX_HOME_FETCHES
+        && view != null
+        && view.getRoutingContext() != null) {
+      listener.getHandDown().onRemoteHome(view.getRoutingShard(), view.getRoutingContext());
+      if (isFinished) {
+        return;
+      }
+    }
     SnapshotReader runReader = findReader(onResult);
     if (runReader != null && runReader.trySkipFirstRun()) {
       return;
@@ -225,6 +234,16 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
    */
   void advanceSeed() {
     randomSeed++;
+  }
+
+  /**
+   * Notes that {@code shard} has corrected an entry of the last plan. A run that assumes entry
+   * after entry learns them as slowly as one that fetches them.
+   */
+  void recordCorrectedEntry(int shard) {
+    if (view != null && shard == view.getRoutingShard()) {
+      homeCorrectionCount++;
+    }
   }
 
   boolean hasReachedTimeLimit() {

@@ -9,7 +9,9 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.TenureTest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** An idempotency key selects the shard of a request's outcome, and not where its event runs. */
@@ -23,6 +25,7 @@ class KeyedEventTest {
   public static class PriceList {
     @Id final String id;
     final Map<Integer, Integer> prices = new HashMap<>();
+    final Set<Integer> pendingItems = new HashSet<>();
     long orderCount;
 
     public PriceList(String id) {
@@ -38,6 +41,22 @@ class KeyedEventTest {
         sum += prices.get((firstItem + index * 7_919) % ENTRY_COUNT);
       }
       return sum;
+    }
+
+    public int addFirstFreeItem() {
+      int item = 0;
+      while (prices.putIfAbsent(item, 2) != null) {
+        item++;
+      }
+      return item;
+    }
+
+    public int removeConsecutiveItems() {
+      int item = 0;
+      while (pendingItems.remove(item)) {
+        item++;
+      }
+      return item;
     }
 
     public long placeOrder(int firstItem) {
@@ -60,6 +79,30 @@ class KeyedEventTest {
     }
     assertThat(cluster.getCounters().get("admission.hand_downs")).isPositive();
     assertThat(countWorkerRuns(cluster) - initialRunCount).isLessThan(2L * KEY_COUNT * 20);
+  }
+
+  @Test
+  void eventThatProbesByAddingRunsAtItsContext(SimulatedCluster cluster, TenureClient client) {
+    Ref<PriceList> prices = client.create(PriceList::new, "prices");
+    long initialRunCount = cluster.getCounters().get("event.runs");
+    for (int index = 0; index < KEY_COUNT; index++) {
+      assertThat(
+              client.withIdempotencyKey("add-" + index).call(prices, PriceList::addFirstFreeItem))
+          .isEqualTo(ENTRY_COUNT + index);
+    }
+    assertThat(cluster.getCounters().get("event.runs") - initialRunCount)
+        .isLessThan(KEY_COUNT * 20L);
+  }
+
+  @Test
+  void loopThatRemovesFromAnEmptySetEndsAtOnce(SimulatedCluster cluster, TenureClient client) {
+    Ref<PriceList> prices = client.create(PriceList::new, "prices");
+    long initialRunCount = countWorkerRuns(cluster);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      TenureClient keyed = client.withIdempotencyKey("remove-" + index);
+      assertThat(keyed.call(prices, PriceList::removeConsecutiveItems)).isZero();
+    }
+    assertThat(countWorkerRuns(cluster)).isEqualTo(initialRunCount);
   }
 
   private static long countWorkerRuns(SimulatedCluster cluster) {

@@ -141,6 +141,28 @@ public class Node {
     next = inserted;
   }
 
+  /** Appends a chain of {@code nodeCount} new nodes. */
+  public void createChain(int nodeCount) {
+    Node last = this;
+    for (int index = 0; index < nodeCount; index++) {
+      last.next = new Node(id + index, "");
+      last = last.next;
+    }
+  }
+
+  /** Reverses the chain beneath this node, and returns the id of its new head. */
+  public String reverseChain() {
+    Node previous = null;
+    for (Node node = next; node != null; ) {
+      Node following = node.next;
+      node.next = previous;
+      previous = node;
+      node = following;
+    }
+    next = previous;
+    return previous.id;
+  }
+
   public int visitChildren() {
     int visitedCount = 0;
     for (Node child : children.values()) {

@@ -53,6 +53,19 @@ class OwnershipTest {
   }
 
   @Test
+  void chainIsReversedInLinearTime() {
+    createChain("root");
+    client.call(getRef("root"), Node::createChain, 1_000);
+    for (String head : List.of("root999", "root0", "root999")) {
+      cluster.advanceTime(Duration.ZERO);
+      int shard = cluster.getHomeShard(getRef("root"));
+      assertThat(cluster.callOnShard(shard, () -> client.call(getRef("root"), Node::reverseChain)))
+          .isEqualTo(head);
+    }
+    cluster.checkOwnershipGraph();
+  }
+
+  @Test
   void reversingOneOfTwoReferencesIsACycle() {
     createChain("a", "b");
     client.call(getRef("a"), Node::toggleListMember, getNode("b"));

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Commits events one at a time to in-memory shards, with no protocol.
@@ -122,6 +123,12 @@ final class SerialCluster implements Connection {
       }
     }
     throw new AssertionError("the event did not end within " + MAX_RUN_COUNT + " runs");
+  }
+
+  /** Returns the result of {@code call}, whose first event {@code coordinator} coordinates. */
+  <T> T callOnShard(int coordinator, Supplier<T> call) {
+    eventCount += Math.floorMod(coordinator - eventCount, SHARD_COUNT);
+    return call.get();
   }
 
   PlanningView createView(int coordinator) {
