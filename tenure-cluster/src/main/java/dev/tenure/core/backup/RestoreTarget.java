@@ -100,7 +100,8 @@ final class RestoreTarget {
         if (keyBytes >= MAX_DELETED_KEY_BYTES) {
           return;
         }
-        for (Unit unit : store.scanUnits(context, UnitKeys.MIN, UnitKeys.STORE_END, false, SCAN_UNITS)) {
+        for (Unit unit :
+            store.scanUnits(context, UnitKeys.MIN, UnitKeys.STORE_END, false, SCAN_UNITS)) {
           log.writeUnit(context, unit.key(), null);
           keyBytes += unit.key().length;
         }
