@@ -1,10 +1,13 @@
 package dev.tenure.core.deployment;
 
 import dev.tenure.core.commit.RecoveryMarker;
+import dev.tenure.core.execution.Drop;
+import dev.tenure.core.execution.Migration;
 import dev.tenure.core.execution.RegionalRules;
 import dev.tenure.core.execution.StoredShardCount;
 import dev.tenure.core.execution.TokenEdit;
 import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.schema.Schema;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.CounterCodec;
@@ -176,7 +179,17 @@ final class ApplicationUnits {
       if (sumGenerations() != generationSum) {
         throw new IllegalStateException("a shard was recovered during the purge");
       }
-      writeDescriptor(readDescriptor().finishPurge());
+      SchemaDescriptor stored = readDescriptor();
+      Schema schema = requireRunning().code().getSchema();
+      // While a hierarchy remains, a migration of its dropped class may have called the others.
+      Migration.deleteStates(
+          stored.getPendingDrops().stream()
+              .filter(drop ->
+                  drop.kind() == Drop.Kind.CLASS && schema.findClass(drop.memberId()) == null)
+              .map(Drop::classId)
+              .toList(),
+          transaction);
+      writeDescriptor(stored.finishPurge());
     }
     return DeploymentStatus.of(current);
   }

@@ -8,12 +8,14 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.transaction.ContextUnits;
+import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.unit.UnitKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +99,22 @@ public record Migration(int rootId, int classId, int methodId) {
           .writeList(
               calls, (call, output) -> output.writeVarInt(call.index()).writeString(call.id()))
           .toByteArray();
+    }
+  }
+
+  /** Deletes the state of every migration of the classes {@code classIds}, on all hash shards. */
+  public static void deleteStates(List<Integer> classIds, Transaction transaction) {
+    int shardCount = transaction.getView().getShardLayout().hashShardCount();
+    for (int classId : classIds) {
+      byte[] prefix = UnitKeys.createEntryPrefix(classId);
+      transaction.forEachBatchingMisses(
+          IntStream.range(0, shardCount).boxed().toList(),
+          shard -> {
+            ContextUnits units = transaction.openSystemContext(shard, SystemContexts.MIGRATIONS);
+            List<byte[]> keys = new ArrayList<>();
+            units.forEachUnit(prefix, UnitKeys.getPrefixEnd(prefix), unit -> keys.add(unit.key()));
+            keys.forEach(units::deleteUnit);
+          });
     }
   }
 

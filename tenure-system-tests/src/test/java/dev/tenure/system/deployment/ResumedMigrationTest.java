@@ -125,6 +125,22 @@ class ResumedMigrationTest {
     assertThat(readFeeCounts(cluster, first)).containsOnly(2);
   }
 
+  @Test
+  void classThatIsDroppedAndAddedAgainHasNoProgress() throws IOException {
+    CompiledVersion first =
+        new CompiledVersion(
+            directory,
+            "",
+            "",
+            "@Context class Card { @Id final String id; Card(String id) { this.id = id; } public void chargeFee() {} }");
+    SimulatedCluster cluster = first.startCluster(1);
+    assertThat(createMigrator(cluster, first, "Card").migrateContexts(false, _ -> {})).isTrue();
+    new CompiledVersion(directory, "", "", "").deploy(cluster, "Card");
+    first.deploy(cluster);
+
+    assertThat(createMigrator(cluster, first, "Card").migrateContexts(false, _ -> {})).isTrue();
+  }
+
   /** {@code owner} declares {@code chargeFee}: the class, an interface, or both. */
   private CompiledVersion compileVersion(String owner) {
     String method = "void chargeFee() { addFee(); }";
@@ -165,11 +181,16 @@ class ResumedMigrationTest {
   }
 
   private static Migrator createMigrator(SimulatedCluster cluster, CompiledVersion version) {
+    return createMigrator(cluster, version, "Account");
+  }
+
+  private static Migrator createMigrator(
+      SimulatedCluster cluster, CompiledVersion version, String className) {
     return new Migrator(
         new AdminConnection(cluster),
         cluster.getClients().getLast(),
         loadSchema(version),
-        "Account.chargeFee",
+        className + ".chargeFee",
         16);
   }
 
