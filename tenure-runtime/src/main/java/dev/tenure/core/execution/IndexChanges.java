@@ -1,6 +1,8 @@
 package dev.tenure.core.execution;
 
 import dev.tenure.DuplicateContextException;
+import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.hook.AbortReason;
 import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.refusal.Refusal;
@@ -8,7 +10,6 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.StoredNames;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the indexes equal to the fields in one run, and looks values up. */
@@ -122,14 +124,17 @@ final class IndexChanges {
       @Nullable String afterId,
       int limit,
       Predicate<StoredIndex.Entry> filter) {
-    List<StoredIndex.Entry> accepted = new ArrayList<>();
+    // As objects, the matches of a few look-ups that reach the limit would fill a small heap.
+    ByteWriter accepted = new ByteWriter();
+    int acceptedCount = 0;
     String previousId = afterId;
     int readCount = 0;
     for (int pageSize = Math.clamp(limit, 2, MAX_PAGE_ENTRIES); ; pageSize = MAX_PAGE_ENTRIES) {
       List<StoredIndex.Entry> page = index.listEntries(transaction, text, previousId, pageSize);
       for (StoredIndex.Entry entry : page) {
-        if (accepted.size() < limit && isCurrent(entry) && filter.test(entry)) {
-          accepted.add(entry);
+        if (acceptedCount < limit && isCurrent(entry) && filter.test(entry)) {
+          entry.writeTo(accepted);
+          acceptedCount++;
         }
       }
       readCount += page.size();
@@ -140,8 +145,11 @@ final class IndexChanges {
                 AbortReason.LIMIT_EXCEEDED,
                 "a look-up by %s reads more than %d matches; let a client read them in pages"
                     .formatted(index.model().field(), Transaction.MAX_UNITS));
-      } else if (page.size() < pageSize || accepted.size() == limit) {
-        return accepted;
+      } else if (page.size() < pageSize || acceptedCount == limit) {
+        ByteReader reader = new ByteReader(accepted.toByteArray());
+        return Stream.generate(() -> StoredIndex.Entry.readFrom(reader))
+            .limit(acceptedCount)
+            .toList();
       }
       previousId = page.getLast().id();
     }

@@ -30,9 +30,16 @@ record StoredIndex(IndexModel model, Build build, boolean isInitial) {
   /** The context {@code id}, whose concrete class is {@code classId}, has the value. */
   record Entry(String id, int classId) {
     static Entry decode(Unit unit) {
-      ByteReader reader = new ByteReader(unit.value());
+      return readFrom(new ByteReader(unit.value()));
+    }
+
+    static Entry readFrom(ByteReader reader) {
       int classId = reader.readInt();
       return new Entry(reader.readString(), classId);
+    }
+
+    ByteWriter writeTo(ByteWriter writer) {
+      return writer.writeInt(classId).writeString(id);
     }
   }
 
@@ -67,7 +74,7 @@ record StoredIndex(IndexModel model, Build build, boolean isInitial) {
   }
 
   void addEntry(Transaction transaction, String text, Entry entry) {
-    byte[] value = new ByteWriter().writeInt(entry.classId).writeString(entry.id).toByteArray();
+    byte[] value = entry.writeTo(new ByteWriter()).toByteArray();
     openValue(transaction, text).writeUnit(createKey(text, entry.id), value);
   }
 
@@ -77,7 +84,8 @@ record StoredIndex(IndexModel model, Build build, boolean isInitial) {
 
   /**
    * Returns at most {@code limit} entries of {@code text}, which follow that of {@code afterId}.
-   * After a cache miss it guesses that there are none, and the run is repeated.
+   * After a cache miss at the first entries it guesses that there are none, and the run is
+   * repeated.
    */
   List<Entry> listEntries(
       Transaction transaction, String text, @Nullable String afterId, int limit) {
@@ -85,7 +93,7 @@ record StoredIndex(IndexModel model, Build build, boolean isInitial) {
     byte[] from = afterId == null ? prefix : UnitKeys.getSuccessor(createKey(text, afterId));
     byte[] to = UnitKeys.getPrefixEnd(prefix);
     ContextUnits units = openValue(transaction, text);
-    if (transaction.tryDeferMiss(units, from, to, limit)) {
+    if (afterId == null && transaction.tryDeferMiss(units, from, to, limit)) {
       return List.of();
     }
     return units.scanUnits(from, to, /* isDescending= */ false, limit).stream()
