@@ -33,6 +33,9 @@ public final class Message<T> {
           "valueClass must not be primitive, but is " + valueClass + "; use its wrapper class");
     }
     Class<?> member = ClassCatalog.isJdkClass(valueClass) ? callerClass : valueClass;
+    while (member.isArray()) {
+      member = member.getComponentType();
+    }
     ValueCodec codec =
         new ValueCodecs(ClassCatalog.ofCodeSource(member, RenamedClasses::findClass))
             .getCodec(ValueType.of(Object.class));

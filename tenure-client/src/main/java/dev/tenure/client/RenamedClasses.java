@@ -2,16 +2,21 @@ package dev.tenure.client;
 
 import dev.tenure.StoredAs;
 import dev.tenure.core.value.ClassFiles;
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.JarURLConnection;
 import java.net.URISyntaxException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.CodeSource;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -46,37 +51,55 @@ final class RenamedClasses {
   }
 
   private static Map<String, String> readCodeSource(@Nullable CodeSource source) {
-    if (source == null
-        || source.getLocation() == null
-        || !source.getLocation().getProtocol().equals("file")) {
-      return Map.of();
+    Map<String, String> classNames = new HashMap<>();
+    if (source == null || source.getLocation() == null) {
+      return classNames;
     }
+    URL location = source.getLocation();
     try {
-      Path location = Path.of(source.getLocation().toURI());
-      if (Files.isDirectory(location)) {
-        return readClassFiles(location);
-      }
-      try (FileSystem jar = FileSystems.newFileSystem(location)) {
-        return readClassFiles(jar.getPath("/"));
+      if (!location.getProtocol().equals("file")) {
+        // An executable jar nests its classes and libraries. The connection caches the open jar.
+        if (location.openConnection() instanceof JarURLConnection connection) {
+          readJar(connection.getJarFile(), classNames);
+        }
+      } else if (Files.isDirectory(Path.of(location.toURI()))) {
+        readDirectory(Path.of(location.toURI()), classNames);
+      } else {
+        try (JarFile jar = new JarFile(new File(location.toURI()))) {
+          readJar(jar, classNames);
+        }
       }
     } catch (IOException | URISyntaxException unused) {
       // The outcome then decodes as that of a class which the client lacks.
       return Map.of();
     }
+    return classNames;
   }
 
-  private static Map<String, String> readClassFiles(Path root) throws IOException {
-    Map<String, String> classNames = new HashMap<>();
-    try (Stream<Path> files = Files.walk(root)) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
-        ClassNode model = ClassFiles.parseClass(Files.readAllBytes(file), ClassReader.SKIP_CODE);
-        Stream.ofNullable(model.visibleAnnotations)
-            .flatMap(List::stream)
-            .filter(annotation -> annotation.desc.equals(StoredAs.class.descriptorString()))
-            .forEach(annotation ->
-                classNames.put((String) annotation.values.get(1), model.name.replace('/', '.')));
+  private static void readJar(JarFile jar, Map<String, String> classNames) throws IOException {
+    for (JarEntry entry : Collections.list(jar.entries())) {
+      if (entry.getName().endsWith(".class")) {
+        try (InputStream input = jar.getInputStream(entry)) {
+          addStoredName(input.readAllBytes(), classNames);
+        }
       }
     }
-    return classNames;
+  }
+
+  private static void readDirectory(Path root, Map<String, String> classNames) throws IOException {
+    try (Stream<Path> files = Files.walk(root)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".class")).toList()) {
+        addStoredName(Files.readAllBytes(file), classNames);
+      }
+    }
+  }
+
+  private static void addStoredName(byte[] classFile, Map<String, String> classNames) {
+    ClassNode model = ClassFiles.parseClass(classFile, ClassReader.SKIP_CODE);
+    Stream.ofNullable(model.visibleAnnotations)
+        .flatMap(List::stream)
+        .filter(annotation -> annotation.desc.equals(StoredAs.class.descriptorString()))
+        .forEach(annotation ->
+            classNames.put((String) annotation.values.get(1), model.name.replace('/', '.')));
   }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores an array as a list, and a {@code byte[]} as its bytes. In stored state, an array of a
  * subtype of the declared class follows a shape: its dimension count and the id of its innermost
- * class, followed by that class's name if it is a JDK class that has no id.
+ * class, followed by that class's name if it is a JDK class that has no id. So does a result that
+ * is declared {@code Object} or {@code Object[]}, always with the name.
  */
 final class ArrayCodec extends LibraryCodec {
   private final ValueCodec elementCodec;
@@ -34,7 +35,9 @@ final class ArrayCodec extends LibraryCodec {
       writer.output.writeByte(Tag.BYTES).writeBytes(bytes);
       return;
     }
-    if (writer.keepsShapes() && array.getClass() != getType().rawClass()) {
+    boolean isUntypedResult =
+        writer.purpose == ValueWriter.Purpose.RESULT && getType().rawClass() == Object[].class;
+    if ((writer.keepsShapes() || isUntypedResult) && array.getClass() != getType().rawClass()) {
       writeArrayClass(array.getClass(), writer);
     }
     writer.output.writeByte(Tag.LIST).writeVarInt(length);
@@ -80,8 +83,8 @@ final class ArrayCodec extends LibraryCodec {
           new ByteWriter(1 + Integer.BYTES)
               .writeByte(dimensionCount)
               .writeInt(StoredNames.getClassId(innermostClass));
-      if (!codecs.isSelectable(innermostClass)) {
-        shape.writeString(innermostClass.getName());
+      if (!codecs.isSelectable(innermostClass) || writer.purpose == ValueWriter.Purpose.RESULT) {
+        shape.writeString(StoredNames.getStoredName(innermostClass));
       }
       writer.output.writeByte(Tag.SHAPE).writeBytes(shape.toByteArray());
     }
@@ -96,6 +99,13 @@ final class ArrayCodec extends LibraryCodec {
     // A name from a client must not reach a class loader.
     if (shape.hasRemaining() && reader.resolver instanceof ObjectIdentities.Provider) {
       type = findJdkClass(shape.readString());
+    } else if (shape.hasRemaining()
+        && type == null
+        && !reader.isClientInput
+        && !reader.resolver.hasContextState()) {
+      String name = shape.readString();
+      type = findJdkClass(name);
+      type = type != null ? type : codecs.getCatalog().findClass(name, Object.class);
     }
     for (; type != null && dimensionCount > 0; dimensionCount--) {
       type = type.arrayType();

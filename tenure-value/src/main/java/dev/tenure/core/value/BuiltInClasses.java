@@ -14,11 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The classes outside the application that a value of a polymorphic type can have. */
 public final class BuiltInClasses {
   private static final Map<Integer, Class<?>> CLASSES_BY_ID = new HashMap<>();
+
+  /** Kotlin's collections, except the maps with defaults, behave as their copies do. */
+  private static final Pattern KOTLIN_CONTAINERS =
+      Pattern.compile("kotlin\\.(collections|enums)\\.(?!.*WithDefault).*");
 
   static {
     List<Class<?>> classes = new ArrayList<>(Scalars.listClasses());
@@ -65,7 +70,9 @@ public final class BuiltInClasses {
         || type == UnorderedSet.class
         || container instanceof FieldView
         || container instanceof TiedContainer
-        || ClassCatalog.isJdkClass(type))) {
+        || container instanceof ComparatorlessCopy
+        || ClassCatalog.isJdkClass(type)
+        || KOTLIN_CONTAINERS.matcher(type.getName()).matches())) {
       throw new InvalidValueException(
           type.getName() + " is not a value; copy it to a java.util collection");
     }

@@ -155,7 +155,11 @@ abstract class ContainerCodec extends ValueCodec {
               + getType()
               + " with a comparator cannot be returned if the comparator is not the JDK's or the keys can hold contexts; return a List");
     }
-    return Implementation.INSERTION_ORDER.getShape();
+    ContainerShape copyShape = Implementation.INSERTION_ORDER.getShape();
+    if (!JdkComparators.isStorable(shape.comparator())) {
+      copyShape.writeLostComparatorPrefix(writer);
+    }
+    return copyShape;
   }
 
   private static int selectTag(ContainerShape shape, Object value) {
@@ -203,10 +207,14 @@ abstract class ContainerCodec extends ValueCodec {
     if (tag != Tag.SHAPE) {
       return readContent(tag, getImpliedShape(tag), reader);
     }
-    ContainerShape shape = readShape(reader.input);
+    byte[] encodedShape = reader.input.readBytes();
+    ContainerShape shape = decodeShape(encodedShape);
     int contentTag = reader.input.readByte();
     getImpliedShape(contentTag);
     Object container = readContent(contentTag, shape, reader);
+    if (ContainerShape.hasLostComparator(encodedShape) && !reader.resolver.hasContextState()) {
+      container = ComparatorlessCopy.wrapContainer(container);
+    }
     if (isInstance(container)) {
       return container;
     }
@@ -217,14 +225,14 @@ abstract class ContainerCodec extends ValueCodec {
         : copyContainer(container, contentTag);
   }
 
-  private ContainerShape readShape(ByteReader input) {
-    return ContainerShape.readFrom(
-        new ByteReader(input.readBytes()), keyCodec.getType().rawClass(), codecs);
+  private ContainerShape decodeShape(byte[] encoding) {
+    return ContainerShape.readFrom(new ByteReader(encoding), keyCodec.getType().rawClass(), codecs);
   }
 
   @Override
   final @Nullable ValueCodec findDifferingPart(int tag, FirstDifference difference) {
-    ContainerShape shape = tag == Tag.SHAPE ? readShape(difference.input) : getImpliedShape(tag);
+    ContainerShape shape =
+        tag == Tag.SHAPE ? decodeShape(difference.input.readBytes()) : getImpliedShape(tag);
     int contentTag = tag == Tag.SHAPE ? difference.input.readByte() : tag;
     return difference.isPassed() || difference.compareCounts()
         ? null

@@ -78,6 +78,9 @@ public record ContainerShape(
   /** Only in arguments. Decoding ignores it; see {@link ContainerCodec#hasDeclaredOrder}. */
   private static final int DECLARED_ORDER_FLAG = 4;
 
+  /** Only in results; see {@link ComparatorlessCopy}. Clients of format 8 ignore it. */
+  private static final int LOST_COMPARATOR_FLAG = 8;
+
   /** The flags follow the implementation and the wrapper. */
   private static final int FLAGS_INDEX = 2;
 
@@ -133,6 +136,16 @@ public record ContainerShape(
   /** Returns whether {@link #writeDeclaredOrderPrefix} wrote the shape {@code encoding}. */
   static boolean hasDeclaredOrder(byte[] encoding) {
     return encoding.length > FLAGS_INDEX && (encoding[FLAGS_INDEX] & DECLARED_ORDER_FLAG) != 0;
+  }
+
+  /** Like {@link #writePrefix}, for the copy of a result whose comparator cannot be sent. */
+  void writeLostComparatorPrefix(ValueWriter writer) {
+    writePrefixWithFlags(writer, LOST_COMPARATOR_FLAG);
+  }
+
+  /** Returns whether {@link #writeLostComparatorPrefix} wrote the shape {@code encoding}. */
+  static boolean hasLostComparator(byte[] encoding) {
+    return (encoding[FLAGS_INDEX] & LOST_COMPARATOR_FLAG) != 0;
   }
 
   private void writePrefixWithFlags(ValueWriter writer, int flags) {

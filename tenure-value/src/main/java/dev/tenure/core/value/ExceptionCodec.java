@@ -282,7 +282,7 @@ public final class ExceptionCodec {
         throw new MalformedDataException(new ByteReader(value, 1, value.length - 1).readString());
       }
       return codec.decode(value, reader.resolver);
-    } catch (MalformedDataException e) {
+    } catch (RuntimeException | LinkageError e) {
       failures.add(e);
       return codec.getDefaultValue();
     }

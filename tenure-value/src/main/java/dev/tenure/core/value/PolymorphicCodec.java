@@ -40,7 +40,9 @@ final class PolymorphicCodec extends ValueCodec {
       codecs.getExactCodec(getType()).writeValue(value, writer);
       return;
     }
-    if (value instanceof Object[] && writer.keepsShapes() && !codecs.isSelectable(storedClass)) {
+    if (value instanceof Object[]
+        && (writer.keepsShapes() || writer.purpose == ValueWriter.Purpose.RESULT)
+        && !codecs.isSelectable(storedClass)) {
       // The array's shape names its class.
       storedClass = Object[].class;
     }
