@@ -67,7 +67,9 @@ public final class ApplicationLoader {
   }
 
   private static ClassSelector createSelector(Map<String, byte[]> classFiles) {
-    ClassSelector selector = new ClassSelector(name -> classFiles.get(name.replace('/', '.')));
+    ClassSelector selector =
+        new ClassSelector(
+            new ClassRepository(name -> classFiles.get(name.replace('/', '.')), _ -> List.of()));
     classFiles.keySet().forEach(name -> selector.addCandidate(name.replace('.', '/')));
     return selector;
   }
@@ -94,13 +96,18 @@ public final class ApplicationLoader {
     ClassPath classPath = new ClassPath(classes);
     Function<Function<String, byte @Nullable []>, ClassSelector> createSelector =
         finder -> {
-          ClassSelector selector = new ClassSelector(finder);
+          ClassSelector selector =
+              new ClassSelector(new ClassRepository(finder, classPath::listLibraryClasses));
           candidateAdder.accept(selector);
           return selector;
         };
-    return loadApplication(
-        () -> createSelector.apply(classPath::findClassFile),
-        () -> createSelector.apply(classPath::findClassFileOrLibrary).addReferencedContexts());
+    ApplicationCode code =
+        loadApplication(
+            () -> createSelector.apply(classPath::findClassFile),
+            () -> createSelector.apply(classPath::findClassFileOrLibrary).addReferencedContexts());
+    // No cluster stores these classes yet, so a test refuses what a deployment would.
+    InvalidApplicationException.throwIfAny(code.listDeploymentProblems());
+    return code;
   }
 
   /**

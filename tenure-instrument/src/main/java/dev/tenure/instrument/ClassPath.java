@@ -3,6 +3,7 @@ package dev.tenure.instrument;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.FileSystem;
@@ -10,6 +11,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.jar.JarEntry;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,18 +53,45 @@ final class ClassPath {
     return findClassFile(internalName, true);
   }
 
+  /** Returns the internal names of the classes in the library jar that has {@code internalName}. */
+  List<String> listLibraryClasses(String internalName) {
+    URL url = findResource(internalName, true);
+    if (url == null || findResource(internalName, false) != null) {
+      return List.of();
+    }
+    try {
+      // The connection shares the open jar with the class loader's other resources.
+      return ((JarURLConnection) url.openConnection())
+          .getJarFile().stream()
+              .map(JarEntry::getName)
+              .filter(JarReader::isClassFile)
+              .map(JarReader::removeSuffix)
+              .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list the jar of " + url, e);
+    }
+  }
+
   private byte @Nullable [] findClassFile(String internalName, boolean searchesAllJars) {
+    URL url = findResource(internalName, searchesAllJars);
+    if (url == null) {
+      return null;
+    }
+    try (InputStream input = url.openStream()) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + url, e);
+    }
+  }
+
+  private @Nullable URL findResource(String internalName, boolean searchesAllJars) {
     for (Class<?> known : knownClasses) {
       URL url = known.getResource("/" + internalName + JarReader.CLASS_SUFFIX);
       if (url != null
           && (url.getProtocol().equals("file")
               || url.toString()
                   .startsWith(searchesAllJars ? "jar:" : "jar:" + getLocation(known)))) {
-        try (InputStream input = url.openStream()) {
-          return input.readAllBytes();
-        } catch (IOException e) {
-          throw new UncheckedIOException("cannot read " + url, e);
-        }
+        return url;
       }
     }
     return null;

@@ -54,6 +54,7 @@ final class ClassRepository {
       };
 
   private final Function<String, byte @Nullable []> classFileFinder;
+  private final Function<String, List<String>> libraryLister;
   private final Map<String, Optional<ClassNode>> headers = new HashMap<>();
   private final Map<String, Optional<ClassNode>> parsedClasses = new HashMap<>();
   private final Set<String> candidates = new LinkedHashSet<>();
@@ -63,7 +64,16 @@ final class ClassRepository {
   private final Map<ClassNode, List<Class<?>>> runtimeSupertypesByClass = new HashMap<>();
   private final Map<ClassNode, Map<String, MethodNode>> methodsByClass = new HashMap<>();
 
-  ClassRepository(Function<String, byte @Nullable []> classFileFinder) {
+  /**
+   * Creates a repository without candidates.
+   *
+   * @param libraryLister returns the classes of the library that has a given class, unless they are
+   *     candidates anyway
+   */
+  ClassRepository(
+      Function<String, byte @Nullable []> classFileFinder,
+      Function<String, List<String>> libraryLister) {
+    this.libraryLister = libraryLister;
     this.classFileFinder = classFileFinder;
   }
 
@@ -81,7 +91,10 @@ final class ClassRepository {
   }
 
   List<String> listDirectSubtypes(String name) {
-    return directSubtypes.getOrDefault(name, List.of());
+    if (!candidates.contains(name)) {
+      libraryLister.apply(name).forEach(this::addCandidate);
+    }
+    return List.copyOf(directSubtypes.getOrDefault(name, List.of()));
   }
 
   boolean isContext(String name) {

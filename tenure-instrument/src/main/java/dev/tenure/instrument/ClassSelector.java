@@ -9,8 +9,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 
@@ -22,8 +20,8 @@ final class ClassSelector {
   private final ClassRepository repository;
   private final Set<String> namedClasses = new LinkedHashSet<>();
 
-  ClassSelector(Function<String, byte @Nullable []> classFileFinder) {
-    repository = new ClassRepository(classFileFinder);
+  ClassSelector(ClassRepository repository) {
+    this.repository = repository;
   }
 
   void addCandidate(String name) {

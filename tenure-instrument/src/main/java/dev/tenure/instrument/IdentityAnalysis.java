@@ -26,6 +26,7 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
  */
 final class IdentityAnalysis {
   private final ClassHierarchy hierarchy;
+  private final Reachability reachability;
   private final Set<Comparison> comparisons = new HashSet<>();
   private final Set<AbstractInsnNode> copyComparisons = new HashSet<>();
   private final Set<AbstractInsnNode> aliasComparisons = new HashSet<>();
@@ -35,11 +36,16 @@ final class IdentityAnalysis {
 
   IdentityAnalysis(ClassHierarchy hierarchy, Reachability reachability) {
     this.hierarchy = hierarchy;
+    this.reachability = reachability;
     for (ClassNode node : hierarchy.getClasses()) {
-      if (!reachability.isBundled(node.name) || !LibraryPatches.ignoresIdentity(node.name)) {
+      if (isAnalyzed(node)) {
         node.methods.forEach(method -> findComparisons(node, method));
       }
     }
+  }
+
+  boolean isAnalyzed(ClassNode node) {
+    return !reachability.isBundled(node.name) || !LibraryPatches.ignoresIdentity(node.name);
   }
 
   static boolean isEquals(String name, String descriptor) {

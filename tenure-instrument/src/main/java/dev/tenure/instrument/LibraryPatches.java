@@ -21,6 +21,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Adapts a reachable method of a bundled library, whose source the user cannot change. */
 final class LibraryPatches {
@@ -71,9 +72,9 @@ final class LibraryPatches {
   private LibraryPatches() {}
 
   /**
-   * Returns whether the class is known to apply {@code ==} only to its own objects, or as a
-   * shortcut before it compares content. Otherwise one such shortcut would make every stored
-   * string, number and record keep its identity.
+   * Returns whether the class is known to apply {@code ==} only to the constants of its own
+   * classes, or as a shortcut before it compares content. Otherwise one such shortcut would make
+   * every stored string, number and record keep its identity.
    */
   static boolean ignoresIdentity(String className) {
     return IDENTITY_IGNORING_CLASSES.matcher(className).matches();
@@ -91,6 +92,16 @@ final class LibraryPatches {
       if (wrapperName != null && instruction.getOpcode() == Opcodes.ARETURN) {
         method.instructions.insertBefore(
             instruction, new CodeBuilder().call(Collections.class, wrapperName).build());
+      } else if (isMarkerTest(owner, instruction)) {
+        // The JDK's empty collections stand for Kotlin's, which are no MutableCollection.
+        method.instructions.insertBefore(instruction, new CodeBuilder().add(Opcodes.DUP).build());
+        method.instructions.insert(
+            instruction,
+            new CodeBuilder()
+                .add(Opcodes.SWAP)
+                .call(LibraryHooks.class, "isEmptyConstant")
+                .add(Opcodes.IOR)
+                .build());
       } else if (instruction instanceof MethodInsnNode call) {
         CodeBuilder replacement = findReplacement(owner, method, call);
         if (replacement != null) {
@@ -102,6 +113,13 @@ final class LibraryPatches {
     if (!method.tryCatchBlocks.isEmpty()) {
       addTraps(owner, method);
     }
+  }
+
+  /** Recognizes the test by which Kotlin tells its read-only collections from the JDK's. */
+  private static boolean isMarkerTest(ClassNode owner, AbstractInsnNode instruction) {
+    return owner.name.equals("kotlin/jvm/internal/TypeIntrinsics")
+        && instruction.getOpcode() == Opcodes.INSTANCEOF
+        && ((TypeInsnNode) instruction).desc.equals("kotlin/jvm/internal/markers/KMappedMarker");
   }
 
   /** Returns deterministic code in place of a forbidden call that pure functions commonly make. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Defines and initializes rewritten classes, and applies the rules that need loaded classes. */
 final class LoadedApplication implements ApplicationCode {
@@ -64,8 +65,9 @@ final class LoadedApplication implements ApplicationCode {
   }
 
   @Override
-  public List<String> listAccessProblems() {
-    return accessProblems;
+  public List<String> listDeploymentProblems() {
+    return Stream.concat(accessProblems.stream(), HiddenStateCheck.listProblems(schema).stream())
+        .toList();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tenure.instrument;
 import dev.tenure.core.hook.ContextObject;
 import dev.tenure.core.hook.ContextState;
 import dev.tenure.core.hook.Hooks;
+import dev.tenure.core.hook.NullTestHooks;
 import dev.tenure.core.hook.StableHashes;
 import dev.tenure.core.value.ConstantAliases;
 import org.objectweb.asm.Opcodes;
@@ -206,7 +207,11 @@ final class MemberGenerator {
     if (field.isCounter()) {
       getter.call(ContextState.class, "getCounter").add(Opcodes.ARETURN);
     } else {
-      getter.call(ContextState.class, "readField").unbox(type).add(type.getOpcode(Opcodes.IRETURN));
+      getter.call(ContextState.class, "readField");
+      if (KotlinCode.isNullableProperty(owner, field.node())) {
+        getter.call(NullTestHooks.class, "hideUnassigned");
+      }
+      getter.unbox(type).add(type.getOpcode(Opcodes.IRETURN));
       loadState(owner)
           .pushConstant(field.index())
           .load(type, 1)

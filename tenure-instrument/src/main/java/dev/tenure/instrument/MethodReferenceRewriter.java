@@ -1,5 +1,6 @@
 package dev.tenure.instrument;
 
+import dev.tenure.MethodReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.Handle;
@@ -20,6 +21,10 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * could not rewrite the call there.
  */
 final class MethodReferenceRewriter {
+  /** Starts the descriptor of a call site that creates an unbound {@link MethodReference}. */
+  private static final String EVENT_REFERENCE_PREFIX =
+      "()L" + Type.getInternalName(MethodReference.class);
+
   private final ClassHierarchy hierarchy;
 
   MethodReferenceRewriter(ClassHierarchy hierarchy) {
@@ -30,12 +35,22 @@ final class MethodReferenceRewriter {
     for (MethodNode method : List.copyOf(node.methods)) {
       for (AbstractInsnNode instruction : method.instructions) {
         Handle target = Bytecode.findLambdaTarget(instruction);
-        if (target != null && needsBridge(target)) {
+        if (target != null) {
           InvokeDynamicInsnNode reference = (InvokeDynamicInsnNode) instruction;
-          reference.bsmArgs[Bytecode.LAMBDA_TARGET_INDEX] = addBridge(node, reference, target);
+          reference.bsmArgs[Bytecode.LAMBDA_TARGET_INDEX] = selectTarget(node, reference, target);
         }
       }
     }
+  }
+
+  private Handle selectTarget(ClassNode owner, InvokeDynamicInsnNode reference, Handle target) {
+    // A follow-up is named by the reference's target, and the JVM discards a result by itself.
+    Handle adapted =
+        reference.desc.startsWith(EVENT_REFERENCE_PREFIX)
+            ? KotlinCode.findAdaptedMethod(owner, target)
+            : null;
+    Handle direct = adapted != null ? adapted : target;
+    return needsBridge(direct) ? addBridge(owner, reference, direct) : direct;
   }
 
   private boolean needsBridge(Handle target) {

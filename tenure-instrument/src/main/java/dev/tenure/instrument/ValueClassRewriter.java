@@ -44,6 +44,7 @@ final class ValueClassRewriter {
     AnnotationVisitor traits = node.visitAnnotation(Type.getDescriptor(ClassTraits.class), true);
     traits.visit("isSelectable", isSelectable);
     traits.visit("isComparedByIdentity", identityAnalysis.isComparedByIdentity(node));
+    traits.visit("hasUntracedIdentity", !identityAnalysis.isAnalyzed(node));
     traits.visit(
         "hasExplicitEquals", node.methods.stream().anyMatch(ValueClassRewriter::isExplicitEquals));
     traits.visit(

@@ -95,7 +95,7 @@ class AccessAnalysisTest {
                 "read()", "[[staff]]"));
     assertThat(code.getSchema().getClassModel("Subject").getSearchRoles().roleLists())
         .containsExactly(List.of("staff"));
-    assertThat(code.listAccessProblems()).isEmpty();
+    assertThat(code.listDeploymentProblems()).isEmpty();
   }
 
   @Test
@@ -117,7 +117,10 @@ class AccessAnalysisTest {
                 "@PreAuthorize(\"hasRole('A')\") public void pay() {} public void read() {}"));
 
     assertThat(describeRules(code)).containsEntry("pay()", "[[]]").containsEntry("read()", "[]");
-    assertThat(code.listAccessProblems()).singleElement().asString().contains("app.Subject.pay");
+    assertThat(code.listDeploymentProblems())
+        .singleElement()
+        .asString()
+        .contains("app.Subject.pay");
   }
 
   @Test

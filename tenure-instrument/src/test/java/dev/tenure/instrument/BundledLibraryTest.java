@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Preconditions;
 import com.google.common.base.Strings;
+import com.google.common.collect.Range;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.core.execution.ApplicationRunner;
@@ -84,6 +85,17 @@ class BundledLibraryTest {
     }
   }
 
+  @Context
+  @SuppressWarnings("UnusedVariable") // The schema reads the fields.
+  public static class Fare {
+    @Id private final String id;
+    private final Range<Integer> ages = Range.closed(4, 11);
+
+    public Fare(String id) {
+      this.id = id;
+    }
+  }
+
   @Test
   void memberClassThatIsNotNamedKeepsTheMethodsThatOnlyClientsCall() {
     assertThat(ApplicationLoader.loadClasses(Ledger.class).getClasses())
@@ -158,6 +170,44 @@ class BundledLibraryTest {
         "names = CollectionsKt.emptyList()",
         "names = CollectionsKt.plus(names, StringsKt.padStart(id, 9, '0'))",
         "CollectionsKt.sorted(names) + \"\" + Intrinsics.areEqual(id, \"subject\")");
+  }
+
+  @Test
+  void kotlinsEmptyCollectionsAreNotMutable() {
+    assertSameResults(
+        "import kotlin.collections.*; import static kotlin.jvm.internal.TypeIntrinsics.*;",
+        "List<String> names = CollectionsKt.emptyList(); List<String> tags = new ArrayList<>();",
+        "isMutableList(CollectionsKt.emptyList())",
+        "isMutableSet(SetsKt.emptySet()) + \" \" + isMutableMap(MapsKt.emptyMap())",
+        "isMutableList(names) + \" \" + isMutableCollection(names) + \" \" + isMutableList(tags)",
+        "asMutableList(names)");
+  }
+
+  @Test
+  void storedSingletonsOfGuavaKeepTheirIdentity() {
+    assertSameResults(
+        "import com.google.common.collect.Range;",
+        """
+        Range<Integer> ages = Range.atLeast(4);
+        final List<Range<Integer>> ranges = new ArrayList<>(List.of(Range.all(), Range.lessThan(2)));
+        com.google.common.base.Optional<String> name = com.google.common.base.Optional.absent();
+        """,
+        "ages.hasUpperBound() + \" \" + ages.equals(Range.atLeast(4))",
+        "ages = ages.span(Range.atLeast(9))",
+        "ages.hasUpperBound()",
+        "ranges.stream().map(range -> range.hasLowerBound() + \" \" + range.isConnected(ages)).toList()",
+        "name.equals(com.google.common.base.Optional.absent())");
+  }
+
+  @Test
+  void classPathHasTheSubtypesOfALibrarysValueClass() {
+    ApplicationCode code = ApplicationLoader.loadClasses(Fare.class);
+
+    assertThat(
+            TypeSurvey.of(code.getSchema().getClasses().getFirst().findField("ages").getCodec())
+                .listValueClasses())
+        .extracting(Class::getSimpleName)
+        .contains("BelowValue", "AboveValue", "BelowAll", "AboveAll");
   }
 
   @Test

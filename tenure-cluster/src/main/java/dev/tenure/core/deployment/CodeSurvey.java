@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,13 +87,23 @@ final class CodeSurvey {
         Arrays.stream(method.getParameterTypes()).map(Class::descriptorString).toList();
     return followUpTargets.stream()
         .anyMatch(target ->
-            target.methodName().equals(method.getName())
-                && isSubtypeOf(targetClass, target.owner())
+            mayCallMethod(target, method.getName())
+                && isSubtypeOf(targetClass, target.invocationType().parameterType(0))
                 && target.invocationType().parameterList().stream()
                     .skip(1)
                     .map(ClassDesc::descriptorString)
                     .toList()
                     .equals(parameters));
+  }
+
+  /** Kotlin discards a result in a static adapter, which it names {@code caller$method}. */
+  private static boolean mayCallMethod(DirectMethodHandleDesc target, String methodName) {
+    return target.invocationType().parameterCount() > 0
+        && (target.kind() == DirectMethodHandleDesc.Kind.STATIC
+            ? target
+                .methodName()
+                .matches("(?!lambda\\$).+\\$" + Pattern.quote(methodName) + "(\\$\\d+)?")
+            : target.methodName().equals(methodName));
   }
 
   static boolean isSubtypeOf(@Nullable Class<?> type, ClassDesc supertype) {

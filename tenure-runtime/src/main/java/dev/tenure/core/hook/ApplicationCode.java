@@ -16,8 +16,8 @@ public interface ApplicationCode {
   /** Returns every class of the application, sorted by name. */
   List<Class<?>> getClasses();
 
-  /** Returns the security annotations that a new version must not have, as messages. */
-  List<String> listAccessProblems();
+  /** Returns what a new version must not have although a stored one may, as messages. */
+  List<String> listDeploymentProblems();
 
   /** Returns the ids of the regional rules that the static initializers used. */
   Set<String> getInitializerRuleIds();

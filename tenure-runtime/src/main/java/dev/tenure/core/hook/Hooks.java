@@ -4,6 +4,7 @@ import dev.tenure.core.escrow.Counted;
 import dev.tenure.core.escrow.Counter;
 import dev.tenure.core.escrow.Tag;
 import dev.tenure.core.value.ConstantAliases;
+import dev.tenure.core.value.HiddenFields;
 import dev.tenure.core.value.InvalidValueException;
 import java.lang.reflect.Array;
 import java.util.Spliterator;
@@ -33,6 +34,10 @@ public final class Hooks {
    */
   public static void beginConstruction(Object object) {
     if (object instanceof ContextObject context) {
+      HiddenFields hiddenFields = HiddenFields.of(object.getClass());
+      if (!hiddenFields.isEmpty()) {
+        throw LibraryHooks.rejectEvent(hiddenFields.describeProblem());
+      }
       context.tenure$setState(RunScope.getCurrent().getHandler().beginConstruction(context));
     }
   }

@@ -1,6 +1,7 @@
 package dev.tenure.core.hook;
 
 import java.lang.reflect.Array;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.Spliterator;
@@ -45,6 +46,14 @@ public final class LibraryHooks {
       checkWrite(array, caller);
       return array;
     };
+  }
+
+  /** Returns whether {@code object} is {@link Collections#emptyList} or one of its siblings. */
+  @SuppressWarnings("ReferenceEquality") // Any empty collection equals these.
+  public static boolean isEmptyConstant(@Nullable Object object) {
+    return object == Collections.emptyList()
+        || object == Collections.emptySet()
+        || object == Collections.emptyMap();
   }
 
   /** For a library whose use of the map is known to include no iteration. */

@@ -50,7 +50,7 @@ final class DeployCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Application application = Deployments.loadApplication(applicationJar);
-    FoundingCheck.checkAnnotations(application);
+    FoundingCheck.checkNewVersion(application);
     CodeBundle bundle = application.bundle();
     try (AdminSession session = cluster.openAdminSession()) {
       System.out.printf(

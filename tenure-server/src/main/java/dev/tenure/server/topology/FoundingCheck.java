@@ -24,13 +24,13 @@ public final class FoundingCheck {
    * @param droppedNames those of {@code --drop}
    */
   public static void checkApplication(Application application, List<String> droppedNames) {
-    checkAnnotations(application);
+    checkNewVersion(application);
     application.checkTransientFields(droppedNames);
   }
 
-  /** Throws {@link IllegalArgumentException} for annotations that no new version may have. */
-  public static void checkAnnotations(Application application) {
-    List<String> problems = application.code().listAccessProblems();
+  /** Throws {@link IllegalArgumentException} for what only a stored version may have. */
+  public static void checkNewVersion(Application application) {
+    List<String> problems = application.code().listDeploymentProblems();
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", problems));
     }

@@ -4,6 +4,7 @@ import dev.tenure.MethodReference;
 import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.ValueCodecs;
+import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Executable;
@@ -75,11 +76,15 @@ public final class MethodReferences {
     writeReplace.setAccessible(true);
     SerializedLambda lambda = (SerializedLambda) writeReplace.invoke(reference);
     String name = lambda.getImplMethodName();
-    if (name.startsWith("lambda$") || lambda.getCapturedArgCount() > 0) {
+    boolean isGenerated =
+        name.startsWith("lambda$")
+            || (name.contains("$")
+                && lambda.getImplMethodKind() == MethodHandleInfo.REF_invokeStatic);
+    if (isGenerated || lambda.getCapturedArgCount() > 0) {
       throw new IllegalArgumentException(
           "expected a reference to a public method through its class, such as Course::enroll, but "
               + lambda.getCapturingClass().replace('/', '.')
-              + " passes a lambda expression, a bound reference or variable arguments outside an array");
+              + " passes a lambda expression, a bound reference or variable arguments outside an array, or omits a default argument");
     }
     ClassLoader loader = reference.getClass().getClassLoader();
     Class<?> owner = Class.forName(lambda.getImplClass().replace('/', '.'), false, loader);

@@ -12,6 +12,12 @@ public @interface ClassTraits {
   /** Whether an instance can be an operand of {@code ==} or of {@code Object.equals}. */
   boolean isComparedByIdentity();
 
+  /**
+   * Whether this class belongs to a library whose {@code ==} is not analyzed. Such code can still
+   * compare an instance with a constant of the class, such as its singleton.
+   */
+  boolean hasUntracedIdentity() default false;
+
   /** The library types of the operands of {@code ==}, anywhere in the application. */
   Class<?>[] comparedLibraryClasses() default {};
 

@@ -229,7 +229,7 @@ public final class KeyCodec {
   static InvalidValueException createEqualityException(ValueType type) {
     return new InvalidValueException(
         type
-            + " cannot be part of a map key or set element, because keys are compared by their stored content; use a record that does not override equals");
+            + " cannot be part of a map key or set element, because keys are compared by their stored content; use a String, a List of the parts, or a Java record that does not override equals (every Kotlin data class does)");
   }
 
   private static InvalidValueException createOrderException(Class<?> keyClass) {

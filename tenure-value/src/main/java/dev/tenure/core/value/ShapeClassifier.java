@@ -167,7 +167,7 @@ public final class ShapeClassifier {
     if (!JdkComparators.isStorable(shape.comparator())) {
       throw new InvalidValueException(
           "a collection with a comparator of the application is not a value; make the elements"
-              + " Comparable, or use reverseOrder(), CASE_INSENSITIVE_ORDER or a sorted List");
+              + " Comparable, or use java.util.Comparator.reverseOrder(), String.CASE_INSENSITIVE_ORDER or a sorted List");
     }
   }
 

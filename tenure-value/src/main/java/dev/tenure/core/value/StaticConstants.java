@@ -30,6 +30,9 @@ final class StaticConstants {
   private final Map<Long, Object> constantsById = new HashMap<>();
   private final List<Object> constants = new ArrayList<>();
 
+  /** The constants in the static fields of the class itself. */
+  private final List<Object> ownConstants;
+
   /**
    * Finds the constants of exactly {@code type}.
    *
@@ -37,6 +40,7 @@ final class StaticConstants {
    */
   StaticConstants(Class<?> type, StructMembers members, IdentityHashMap<Object, String> paths) {
     this.members = members;
+    this.ownConstants = List.copyOf(findInstances(type, new IdentityHashMap<>()).values());
     findInstances(type, paths).forEach(this::addConstant);
   }
 
@@ -128,6 +132,16 @@ final class StaticConstants {
     List<Object> candidates =
         constants.stream().filter(other -> hasContent(other, values, isStored)).limit(2).toList();
     return candidates.size() == 1 ? candidates.getFirst() : null;
+  }
+
+  /** Returns the constant of the class itself with the content of {@code copy}, else the copy. */
+  Object resolveOwnConstant(Object copy) {
+    for (Object constant : ownConstants) {
+      if (hasContent(constant, members.getValues(copy), /* isStored= */ true)) {
+        return constant;
+      }
+    }
+    return copy;
   }
 
   private boolean hasContent(Object constant, @Nullable Object[] values, boolean isStored) {

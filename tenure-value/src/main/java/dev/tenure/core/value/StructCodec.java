@@ -23,6 +23,7 @@ final class StructCodec extends ValueCodec {
   private final ValueCodecs codecs;
   private final SequencedMap<Field, ValueType> fields;
   private final @Nullable RecordFactory recordFactory;
+  private final HiddenFields hiddenFields;
   private final boolean isRewritten;
   private final boolean hasMutableField;
   private final boolean hasFinalEquals;
@@ -30,6 +31,9 @@ final class StructCodec extends ValueCodec {
 
   /** Whether instances can be shared, and can be told from their copies. */
   private final boolean hasIdentity;
+
+  /** Whether a copy of a constant of the class itself is decoded as that constant. */
+  private final boolean resolvesOwnConstants;
 
   /** The indexes of {@link ClassTraits#computedComponents}. */
   private final BitSet computedIndexes = new BitSet();
@@ -55,6 +59,7 @@ final class StructCodec extends ValueCodec {
         fields.keySet().stream().anyMatch(field -> !Modifier.isFinal(field.getModifiers()));
     Class<?> rawClass = type.rawClass();
     ClassTraits traits = rawClass.getAnnotation(ClassTraits.class);
+    this.hiddenFields = HiddenFields.of(rawClass);
     this.isRewritten = traits != null;
     try {
       this.recordFactory = rawClass.isRecord() ? createRecordFactory(rawClass, fields) : null;
@@ -68,6 +73,8 @@ final class StructCodec extends ValueCodec {
     } catch (ReflectiveOperationException e) {
       throw new InvalidValueException("record " + rawClass.getName() + " is malformed: " + e);
     }
+    this.resolvesOwnConstants =
+        traits != null && traits.hasUntracedIdentity() && !hasMutableField && !hasIdentity;
     this.hasComponentEquality = hasFinalEquals && (traits == null || !traits.hasExplicitEquals());
     if (traits != null) {
       List<String> names = fields.keySet().stream().map(Field::getName).toList();
@@ -139,6 +146,10 @@ final class StructCodec extends ValueCodec {
     }
     boolean isComputed = !computedIndexes.isEmpty() && writer.purpose != ValueWriter.Purpose.RESULT;
     long objectId = findObjectId(value, writer);
+    // A constant is decoded as itself, with all its fields.
+    if (objectId >= 0 && !hiddenFields.isEmpty()) {
+      hiddenFields.requireDefaultValues(value);
+    }
     boolean wasStoredState = writer.isStoredState;
     // Whichever location of a shared object is decoded first stands for all of them.
     writer.isStoredState |= objectId > 0;
@@ -168,6 +179,11 @@ final class StructCodec extends ValueCodec {
 
   @Override
   Object readValue(int tag, ValueReader reader) {
+    Object object = readObject(tag, reader);
+    return resolvesOwnConstants ? getConstants().resolveOwnConstant(object) : object;
+  }
+
+  private Object readObject(int tag, ValueReader reader) {
     if (tag == Tag.INPUT_STRUCT) {
       return getInputConstructor().readObject(reader);
     }

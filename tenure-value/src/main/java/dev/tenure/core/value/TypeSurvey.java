@@ -84,6 +84,12 @@ public final class TypeSurvey {
         .toList();
   }
 
+  /** Returns whether a part has {@code type} as its declared class, and not only as a subtype. */
+  public boolean isDeclaredClass(Class<?> type) {
+    return visited.entrySet().stream()
+        .anyMatch(entry -> entry.getValue() && entry.getKey().getType().rawClass() == type);
+  }
+
   /**
    * Returns a declared part whose {@code equals} differs from the equality of its encoding, if any.
    */
