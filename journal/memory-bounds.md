@@ -49,4 +49,17 @@ H is the heap, L the storage limit, and \* divides by the loops.
 | retained buffers of a replica's grants and decisions | 256 KiB |
 | chunks of a snapshot in transfer | 256 KiB for each follower |
 
-**The shares add up to more than the heap.** Each is a bound on one kind of overload, and most count copies that do not all exist at once. `MixedLoadIT` applies several together.
+**The shares add up to more than the heap,** and my guess that they are never all used at once was wrong. With every bound above in place, `MixedLoadIT` ended a node of 160 MiB in three of three runs. One heap dump had:
+
+| MiB | what |
+| --- | --- |
+| 64 | replicas |
+| 31 | values that concurrent runs had read |
+| 24 | unwritten log and cached entries |
+| 9 | backlog of the backup |
+
+Shares that add up to the heap would refuse what an empty node can easily do. So the process sums all uses, and while they exceed 7/8 of the heap, less the fixed 32 MiB for each loop, the shares of work in progress shrink to a quarter.
+The sum is read only by a share that is over a quarter full. Large reads, pinned units and backups count but do not shrink, since they are promised on a full node.
+
+That alone did not help: the next dump still had 35 MiB in runs. A run is charged the lesser of its allocation and the growth of the old generation, and a full old generation cannot grow.
+Once a collection leaves it 85% full, runs are charged their allocation in deciding which of them start again.

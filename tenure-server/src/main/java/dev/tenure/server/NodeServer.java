@@ -61,6 +61,7 @@ public final class NodeServer implements Closeable {
   private final Credentials credentials;
   private final VersionedRunner runner;
   private final WorkerPool workers;
+  private final ProcessResources process;
   private final List<LoopServer> servers = new ArrayList<>();
   private final NodeLoops loops;
   private volatile @Nullable HttpEndpoint httpEndpoint;
@@ -91,6 +92,9 @@ public final class NodeServer implements Closeable {
     }
     workers =
         new WorkerPool(storages.getFirst().loop(), Runtime.getRuntime().availableProcessors());
+    process =
+        new ProcessResources(
+            storages.size(), new EventLog(settings.slowEventThreshold(), logWriter));
     LoopServer.SharedParts shared =
         new LoopServer.SharedParts(
             settings.config().withApplicationDigest(bundle.getDigest()),
@@ -99,14 +103,17 @@ public final class NodeServer implements Closeable {
             new LoopMesh(storages.size()),
             workers,
             createTracer(),
-            new ProcessResources(
-                storages.size(), new EventLog(settings.slowEventThreshold(), logWriter)),
+            process,
             settings.isFaultInjectionEnabled());
     for (LoopStorage storage : storages) {
       servers.add(new LoopServer(storage, shared, failureHandler));
     }
     loops = new NodeLoops(servers.stream().map(LoopServer::toNodeLoop).toList());
     registerCommands();
+  }
+
+  public ProcessResources getProcess() {
+    return process;
   }
 
   /** Binds the node's ports and recovers its data. The node becomes ready later. */

@@ -1,6 +1,7 @@
 package dev.tenure.core.hook;
 
 import com.sun.management.ThreadMXBean;
+import dev.tenure.core.environment.ProcessResources;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * <p>The JVM counts what a thread allocates, in library code too, but not what it retains. A run is
  * charged the lesser of two upper bounds: its allocation, and the growth of the old generation
  * while it ran. Short-lived garbage is therefore free. When the charges together exceed the limit,
- * one run continues and the others start again, so that some event ends.
+ * one run continues and the others start again, so that some event ends. That happens sooner while
+ * the node is short of memory.
  */
-final class HeapReservation {
+public final class HeapReservation {
   /** What a run has to do after a check. */
   enum Verdict {
     CONTINUE,
@@ -30,6 +32,7 @@ final class HeapReservation {
   /** A run is checked once for each such amount that it allocates, and a smaller run never. */
   static final int CHECK_INTERVAL_BYTES = 256 << 10;
 
+  private static final int FULL_PERCENTAGE = 85;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** The pools of the young generation support no usage threshold. */
@@ -38,17 +41,27 @@ final class HeapReservation {
           .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
           .toList();
 
-  private static final AtomicLong TOTAL_CHARGED_BYTES = new AtomicLong();
+  private static volatile ProcessResources nodeProcess = new ProcessResources(1);
 
   /** The run that continues while the total exceeds the limit. */
   private static final AtomicReference<@Nullable HeapReservation> PRIORITY_RUN =
       new AtomicReference<>();
 
+  private final ProcessResources process = nodeProcess;
+  private final AtomicLong totalChargedBytes =
+      process.getTotalBytes(ProcessResources.MemoryUse.RUNS);
   private final long initialThreadBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long checkedBytes;
   private long minOldBytes = Long.MAX_VALUE;
   private long chargedBytes;
   private boolean hasPriority;
+
+  HeapReservation() {}
+
+  /** Counts all later runs of this JVM against the budget of {@code process}. */
+  public static void setProcess(ProcessResources process) {
+    nodeProcess = process;
+  }
 
   /** Charges the run for what it retains, and for the {@code nextBytes} that it will allocate. */
   Verdict reserveBytes(long nextBytes) {
@@ -63,13 +76,31 @@ final class HeapReservation {
     if (newCharge > LIMIT_BYTES) {
       return Verdict.EXCEEDED;
     }
-    long totalBytes = TOTAL_CHARGED_BYTES.addAndGet(newCharge - chargedBytes);
+    boolean isOldFull = isOldGenerationFull();
+    if (isOldFull) {
+      newCharge = allocatedBytes + nextBytes;
+    }
+    long totalBytes = totalChargedBytes.addAndGet(newCharge - chargedBytes);
     chargedBytes = newCharge;
-    if (totalBytes <= LIMIT_BYTES || newCharge < CHECK_INTERVAL_BYTES) {
+    long sharedBytes =
+        isOldFull || process.isOvercommitted()
+            ? LIMIT_BYTES / ProcessResources.OVERCOMMITTED_DIVISOR
+            : LIMIT_BYTES;
+    if (totalBytes <= sharedBytes || newCharge < CHECK_INTERVAL_BYTES) {
       return Verdict.CONTINUE;
     }
     hasPriority = hasPriority || PRIORITY_RUN.compareAndSet(null, this);
     return hasPriority ? Verdict.CONTINUE : Verdict.RESTART;
+  }
+
+  /** Returns whether the last collection left so little room that no growth can show. */
+  private static boolean isOldGenerationFull() {
+    return OLD_POOLS.stream()
+        .map(MemoryPoolMXBean::getCollectionUsage)
+        .anyMatch(usage ->
+            usage != null
+                && usage.getMax() > 0
+                && usage.getUsed() > usage.getMax() / 100 * FULL_PERCENTAGE);
   }
 
   /** Returns, after an {@link OutOfMemoryError}, whether the run got less heap than its limit. */
@@ -81,7 +112,7 @@ final class HeapReservation {
 
   void release() {
     if (chargedBytes > 0) {
-      TOTAL_CHARGED_BYTES.addAndGet(-chargedBytes);
+      totalChargedBytes.addAndGet(-chargedBytes);
     }
     if (hasPriority) {
       PRIORITY_RUN.set(null);

@@ -3,6 +3,7 @@ package dev.tenure.server.cli;
 import dev.tenure.Context;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.hook.FixedLocale;
+import dev.tenure.core.hook.HeapReservation;
 import dev.tenure.core.node.Node;
 import dev.tenure.server.NodeServer;
 import dev.tenure.server.NodeSettings;
@@ -113,6 +114,7 @@ final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     prepareJvm();
     NodeServer server = new NodeServer(createSettings(), this::haltProcess);
+    HeapReservation.setProcess(server.getProcess());
     if (!areSeedsManaged && initialNodeCount <= 1 && seeds.stream().allMatch(address::equals)) {
       server.registerGauge(ClusterStatus.SOLE_SEED_GAUGE, () -> 1);
     }

@@ -8,7 +8,7 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.store.StorageMeter;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * The shares of a node's heap that clients can fill, which docs/limits.md lists. Each leader draws
@@ -64,12 +64,15 @@ public final class NodeMemory {
   final ProcessTally imageUsage;
 
   // The usage of the shares that each loop has for itself.
-  final ProcessTally smallEventUsage = new ProcessTally(new AtomicLong());
-  final ProcessTally preparedUsage = new ProcessTally(new AtomicLong());
-  final ProcessTally watchUsage = new ProcessTally(new AtomicLong());
-  final ProcessTally batchUsage = new ProcessTally(new AtomicLong());
-  final ProcessTally pollUsage = new ProcessTally(new AtomicLong());
+  final ProcessTally smallEventUsage;
+  final ProcessTally preparedUsage;
+  final ProcessTally watchUsage;
+  final ProcessTally batchUsage;
+  final ProcessTally pollUsage;
 
+  final BooleanSupplier isOvercommitted;
+
+  private final ProcessTally cacheUsage;
   private final Scheduler scheduler;
   private final Map<Integer, ShardStorage> storageByShard = new HashMap<>();
 
@@ -83,14 +86,21 @@ public final class NodeMemory {
   /** Divides {@code heapBytes}. {@code onNearlyFull} is that of the {@link StorageMeter}. */
   public NodeMemory(Environment environment, long heapBytes, Runnable onNearlyFull) {
     ProcessResources process = environment.process();
-    long fixedBytes = FIXED_BYTES * process.getLoopCount();
+    long fixedBytes = Math.min(FIXED_BYTES * process.getLoopCount(), heapBytes / 2);
     this.requestUsage = process.createTally(ProcessResources.MemoryUse.REQUESTS);
     this.eventUsage = process.createTally(ProcessResources.MemoryUse.EVENTS);
     this.readUsage = process.createTally(ProcessResources.MemoryUse.READS);
     this.imageUsage = process.createTally(ProcessResources.MemoryUse.BEFORE_IMAGES);
-    this.storage =
-        new StorageMeter(
-            process, Math.max(heapBytes - fixedBytes, heapBytes / 2) / 2, onNearlyFull);
+    this.smallEventUsage = process.createTally(ProcessResources.MemoryUse.LOOPS);
+    this.preparedUsage = process.createTally(ProcessResources.MemoryUse.LOOPS);
+    this.watchUsage = process.createTally(ProcessResources.MemoryUse.LOOPS);
+    this.batchUsage = process.createTally(ProcessResources.MemoryUse.LOOPS);
+    this.pollUsage = process.createTally(ProcessResources.MemoryUse.LOOPS);
+    this.cacheUsage = process.createTally(ProcessResources.MemoryUse.LOOPS);
+    this.isOvercommitted = process::isOvercommitted;
+    // The collector needs the rest.
+    process.setBudgetBytes(heapBytes - heapBytes / 8 - fixedBytes);
+    this.storage = new StorageMeter(process, (heapBytes - fixedBytes) / 2, onNearlyFull);
     this.network = environment.network();
     this.requestLimitBytes = heapBytes / 12;
     this.eventLimitBytes = heapBytes / 8;
@@ -112,6 +122,11 @@ public final class NodeMemory {
     environment
         .counters()
         .registerGauge("event.small_reserved_bytes", smallEventUsage::getLocalBytes);
+  }
+
+  /** Records the size of this loop's cache, which limits itself. */
+  void setCacheBytes(long byteCount) {
+    cacheUsage.addBytes(byteCount - cacheUsage.getLocalBytes());
   }
 
   public ShardStorage getShardStorage(int shard) {

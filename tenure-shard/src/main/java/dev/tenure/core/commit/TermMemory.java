@@ -26,19 +26,24 @@ public final class TermMemory {
   private final MemoryAccount images;
   private final MemoryAccount batches;
   private final MemoryAccount polls;
-  private long eventBytes;
+  private final MemoryAccount events;
   private long readBytes;
   private boolean isClosed;
 
   TermMemory(NodeMemory node, int shard) {
     this.node = node;
     this.storage = node.getShardStorage(shard);
-    this.requests = new MemoryAccount(node.requestUsage, node.requestLimitBytes);
-    this.smallEvents = new MemoryAccount(node.smallEventUsage, node.smallEventLimitBytes);
-    this.grants = new MemoryAccount(node.preparedUsage, 2 * node.maxPreparedBytes);
-    this.watches = new MemoryAccount(node.watchUsage, node.watchLimitBytes);
-    this.images = new MemoryAccount(node.imageUsage, node.imageLimitBytes);
-    this.batches = new MemoryAccount(node.batchUsage, node.subscriberLimitBytes);
+    this.requests =
+        new MemoryAccount(node.requestUsage, node.requestLimitBytes, node.isOvercommitted);
+    this.events = new MemoryAccount(node.eventUsage, node.eventLimitBytes, node.isOvercommitted);
+    this.smallEvents =
+        new MemoryAccount(node.smallEventUsage, node.smallEventLimitBytes, node.isOvercommitted);
+    this.grants =
+        new MemoryAccount(node.preparedUsage, 2 * node.maxPreparedBytes, node.isOvercommitted);
+    this.watches = new MemoryAccount(node.watchUsage, node.watchLimitBytes, node.isOvercommitted);
+    this.images = new MemoryAccount(node.imageUsage, node.imageLimitBytes, node.isOvercommitted);
+    this.batches =
+        new MemoryAccount(node.batchUsage, node.subscriberLimitBytes, node.isOvercommitted);
     this.polls = new MemoryAccount(node.pollUsage, node.subscriberLimitBytes);
   }
 
@@ -80,6 +85,10 @@ public final class TermMemory {
     return images;
   }
 
+  public void setCacheBytes(long byteCount) {
+    node.setCacheBytes(byteCount);
+  }
+
   /** Records the size of the writes that other shards have prepared on this one. */
   public void setGrantBytes(long byteCount) {
     grants.addBytes(byteCount - grants.getReservedBytes());
@@ -101,15 +110,12 @@ public final class TermMemory {
   public boolean hasRoomForEvent(long byteCount) {
     long usedBytes = node.eventUsage.getTotalBytes();
     long neededBytes = usedBytes == 0 ? 0 : usedBytes + byteCount;
-    return neededBytes + node.network.getClientBacklogBytes() <= node.eventLimitBytes;
+    return events.isWithinLimit(neededBytes + node.network.getClientBacklogBytes());
   }
 
   /** Reserves memory for events, or releases it if {@code byteCount} is negative. */
   public void addEventBytes(long byteCount) {
-    if (!isClosed) {
-      eventBytes += byteCount;
-      node.eventUsage.addBytes(byteCount);
-    }
+    events.addBytes(byteCount);
   }
 
   /**
@@ -171,9 +177,8 @@ public final class TermMemory {
   }
 
   void close() {
-    List.of(requests, smallEvents, grants, watches, images, batches, polls)
+    List.of(requests, events, smallEvents, grants, watches, images, batches, polls)
         .forEach(MemoryAccount::close);
-    addEventBytes(-eventBytes);
     releaseReadBytes(readBytes);
     isClosed = true;
   }

@@ -7,6 +7,7 @@ import dev.tenure.core.cache.ReadAhead;
 import dev.tenure.core.cache.RequestedCollections;
 import dev.tenure.core.cache.Slice;
 import dev.tenure.core.cache.SliceReader;
+import dev.tenure.core.cache.UnitCache;
 import dev.tenure.core.commit.CommitHistory;
 import dev.tenure.core.commit.Coordinator;
 import dev.tenure.core.commit.FetchAnswers;
@@ -71,6 +72,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
   private final LeaderTerm leader;
   private final Participant participant;
   private final Coordinator coordinator;
+  private final UnitCache cache;
   private final Fetcher fetcher;
   private final ReadAhead readAhead;
   private final RequestedCollections requestedCollections;
@@ -90,7 +92,8 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     this.watches = new WatchServer(leader);
     this.participant = new Participant(leader);
     this.coordinator = new Coordinator(leader, participant);
-    this.fetcher = new Fetcher(leader, host.nodeState.getCache());
+    this.cache = host.nodeState.getCache();
+    this.fetcher = new Fetcher(leader, cache);
     this.requestedCollections = new RequestedCollections(log.getStore());
     this.readAhead = new ReadAhead(log.getStore());
     this.censusPublisher =
@@ -165,6 +168,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       return true;
     }
     lastTimeoutCheckNs = nowNs;
+    leader.getMemory().setCacheBytes(cache.getByteCount());
     leader.getMemory().setGrantBytes(leader.getStore().getMaxGrantBytes());
     isPending |= participant.checkTimeouts(nowNs);
     isPending |= coordinator.checkTimeouts(nowNs);

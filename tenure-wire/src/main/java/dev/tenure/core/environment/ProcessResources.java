@@ -10,15 +10,22 @@ import java.util.stream.Stream;
  * of their events. Thread-safe.
  */
 public final class ProcessResources {
-  /** A use of memory that has one limit for the whole process. */
+  /** While the process is overcommitted, the shares of work in progress shrink by this factor. */
+  public static final int OVERCOMMITTED_DIVISOR = 4;
+
+  /** A use of memory that is counted for the whole process. */
   public enum MemoryUse {
     REPLICAS,
+    /** A part of {@link #REPLICAS}. */
     OUTCOMES,
     REQUESTS,
     EVENTS,
     READS,
     BEFORE_IMAGES,
-    BACKUPS
+    BACKUPS,
+    RUNS,
+    /** The uses that each loop limits for itself. */
+    LOOPS
   }
 
   private final int loopCount;
@@ -26,6 +33,7 @@ public final class ProcessResources {
       Stream.generate(AtomicLong::new).limit(MemoryUse.values().length).toList();
   private final AtomicInteger replicaCount = new AtomicInteger();
   private final EventLog eventLog;
+  private volatile long budgetBytes = Long.MAX_VALUE;
 
   /** Creates the resources of a process that logs nothing about its events. */
   public ProcessResources(int loopCount) {
@@ -55,8 +63,27 @@ public final class ProcessResources {
     replicaCount.addAndGet(count);
   }
 
+  /** Sets how much of the heap is available to all uses together. */
+  public void setBudgetBytes(long byteCount) {
+    budgetBytes = byteCount;
+  }
+
+  /** Returns whether all uses together exceed the budget, since their shares add up to more. */
+  public boolean isOvercommitted() {
+    long usedBytes = -getTotalBytes(MemoryUse.OUTCOMES).get();
+    for (int index = 0; index < totalsBytes.size(); index++) {
+      usedBytes += totalsBytes.get(index).get();
+    }
+    return usedBytes > budgetBytes;
+  }
+
+  /** Returns the count of {@code use}, for the threads that are no loops. */
+  public AtomicLong getTotalBytes(MemoryUse use) {
+    return totalsBytes.get(use.ordinal());
+  }
+
   /** Returns a new part of the count of {@code use}, for one loop. */
   public ProcessTally createTally(MemoryUse use) {
-    return new ProcessTally(totalsBytes.get(use.ordinal()));
+    return new ProcessTally(getTotalBytes(use), use == MemoryUse.LOOPS);
   }
 }

@@ -12,12 +12,18 @@ public final class ProcessTally {
   static final long STEP_BYTES = 128 << 10;
 
   private final AtomicLong publishedTotalBytes;
+  private final boolean isLimitedByLoop;
   private long localBytes;
   private long publishedBytes;
 
   /** Creates a part of the tally that has {@code publishedTotalBytes} in common. */
   public ProcessTally(AtomicLong publishedTotalBytes) {
+    this(publishedTotalBytes, /* isLimitedByLoop= */ false);
+  }
+
+  ProcessTally(AtomicLong publishedTotalBytes, boolean isLimitedByLoop) {
     this.publishedTotalBytes = publishedTotalBytes;
+    this.isLimitedByLoop = isLimitedByLoop;
   }
 
   /** Adds {@code byteCount}, which is negative for a release. */
@@ -34,7 +40,8 @@ public final class ProcessTally {
     return localBytes;
   }
 
+  /** Returns the count that its limit applies to, which for some uses is this loop's part. */
   public long getTotalBytes() {
-    return publishedTotalBytes.get() - publishedBytes + localBytes;
+    return isLimitedByLoop ? localBytes : publishedTotalBytes.get() - publishedBytes + localBytes;
   }
 }
