@@ -16,4 +16,4 @@ whose purge had finished, and an event could store that again; such a member is 
 
 **Cost.** An event that opens a final collection of its target, and reads none of its units, claims the target's header.
 
-**Tests.** `StaleHeaderTest`, `StaleCacheTest.recursiveDeletionReachesAMemberWhoseIdIsCachedAsUnused`.
+**Tests.** `StaleHeaderTest` (also for the erased member), `StaleCacheTest.recursiveDeletionReachesAMemberWhoseIdIsCachedAsUnused`.

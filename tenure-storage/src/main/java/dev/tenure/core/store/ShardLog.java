@@ -160,6 +160,8 @@ public final class ShardLog {
       int valueLength) {
     assert valueData == null
             || context.equals(SystemContexts.DISPLACEMENTS)
+            // A restore copies this table of format 2, which the next leader erases.
+            || context.equals(SystemContexts.DELETIONS)
             || UnitKeys.compare(keyData, keyOffset, keyLength, UnitKeys.MAX) < 0
         : "a key of " + context + " is not below UnitKeys.MAX";
     WriteReader lastWrite = beginWrite(context, keyData, keyOffset, keyLength);

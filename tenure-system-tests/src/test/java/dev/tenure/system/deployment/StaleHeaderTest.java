@@ -1,5 +1,7 @@
 package dev.tenure.system.deployment;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.tenure.core.store.UnitStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.testkit.SimulatedCluster;
@@ -56,6 +58,44 @@ class StaleHeaderTest {
     CompiledVersion second = compile(members + "final " + coupons, "");
     second.deploy(cluster);
     assertAllProbes(cluster, second, true);
+  }
+
+  @Test
+  void cachedConstantDoesNotStoreAnErasedMemberAgain() {
+    String members =
+        """
+        final List<Customer> customers = new ArrayList<>();
+        final Terms terms = new Terms("kept"%s);
+        public void fill() { for (int index = 0; index < 12; index++) { customers.add(new Customer("c" + index)); } }
+        public boolean visit(Customer customer) { return customer.terms == null; }
+        public boolean probe(Customer customer) { customer.terms = %s; return terms != null; }
+        """;
+    String customer =
+        "@Context class Customer { @Id final String id; Terms terms; Customer(String id) { this.id = id; } }";
+    CompiledVersion first =
+        new CompiledVersion(directory, "", members.formatted(", \"erased-secret\"", "null"),
+            customer + "record Terms(String name, String secret) {}");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "fill");
+    assertAllProbes(cluster, first, true);
+    String declarations = customer + "record Terms(String name) {}";
+    new CompiledVersion(directory, "", members.formatted("", "null"), declarations).deploy(cluster, "Terms.secret");
+    CompiledVersion third = new CompiledVersion(directory, "", members.formatted("", "terms"), declarations);
+    third.deploy(cluster);
+
+    // A run on a worker would guard the constant, and an idle node would refresh its cache.
+    for (int round = 0; round < 20; round++) {
+      third.evaluate(cluster, PROBE_ALL.replace("Account::probe", "Account::visit"));
+      cluster.runFor(Duration.ofMillis(50));
+    }
+    assertAllProbes(cluster, third, true);
+
+    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+      UnitStore store = cluster.awaitLeader(shard).getShardHost().getStore(shard);
+      assertThat(store.getContexts().stream().filter(context -> !context.isSystem())
+              .flatMap(context -> store.getAllUnits(context).stream()))
+          .noneMatch(unit -> new String(unit.value(), ISO_8859_1).contains("erased-secret"));
+    }
   }
 
   private static void assertAllProbes(
