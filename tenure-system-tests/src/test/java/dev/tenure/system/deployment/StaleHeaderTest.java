@@ -1,9 +1,9 @@
 package dev.tenure.system.deployment;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.tenure.core.store.UnitStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.core.store.UnitStore;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,14 +73,19 @@ class StaleHeaderTest {
     String customer =
         "@Context class Customer { @Id final String id; Terms terms; Customer(String id) { this.id = id; } }";
     CompiledVersion first =
-        new CompiledVersion(directory, "", members.formatted(", \"erased-secret\"", "null"),
+        new CompiledVersion(
+            directory,
+            "",
+            members.formatted(", \"erased-secret\"", "null"),
             customer + "record Terms(String name, String secret) {}");
     SimulatedCluster cluster = first.startCluster(1);
     first.call(cluster, "fill");
     assertAllProbes(cluster, first, true);
     String declarations = customer + "record Terms(String name) {}";
-    new CompiledVersion(directory, "", members.formatted("", "null"), declarations).deploy(cluster, "Terms.secret");
-    CompiledVersion third = new CompiledVersion(directory, "", members.formatted("", "terms"), declarations);
+    new CompiledVersion(directory, "", members.formatted("", "null"), declarations)
+        .deploy(cluster, "Terms.secret");
+    CompiledVersion third =
+        new CompiledVersion(directory, "", members.formatted("", "terms"), declarations);
     third.deploy(cluster);
 
     // A run on a worker would guard the constant, and an idle node would refresh its cache.
@@ -92,8 +97,10 @@ class StaleHeaderTest {
 
     for (int shard = 0; shard < cluster.getShardCount(); shard++) {
       UnitStore store = cluster.awaitLeader(shard).getShardHost().getStore(shard);
-      assertThat(store.getContexts().stream().filter(context -> !context.isSystem())
-              .flatMap(context -> store.getAllUnits(context).stream()))
+      assertThat(
+              store.getContexts().stream()
+                  .filter(context -> !context.isSystem())
+                  .flatMap(context -> store.getAllUnits(context).stream()))
           .noneMatch(unit -> new String(unit.value(), ISO_8859_1).contains("erased-secret"));
     }
   }
