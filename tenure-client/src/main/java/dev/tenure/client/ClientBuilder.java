@@ -1,5 +1,7 @@
 package dev.tenure.client;
 
+import java.nio.file.LinkOption;
+import java.nio.file.Files;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.transport.ClusterDescriptor;
@@ -50,7 +52,7 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets a {@code cluster.json}, which gives the seeds and credentials unless those are set. */
+  /** Sets a {@code cluster.json}, which gives the seeds, the token and the CA certificate unless those are set. */
   public ClientBuilder clusterFile(Path file) {
     clusterFile = file;
     return this;
@@ -61,7 +63,7 @@ public final class ClientBuilder {
    *
    * <p>Until a seed has answered, a call waits for up to 6 s, and is then refused. If every seed
    * rejects the credentials, it is refused at once. A call with an idempotency key is unknown
-   * instead, and a subscription or a listing throws.
+   * instead, and a watch or a listing throws.
    *
    * @throws IllegalArgumentException if the settings are incomplete, conflicting or invalid
    * @throws UncheckedIOException if the cluster file or the credentials cannot be read
@@ -81,11 +83,20 @@ public final class ClientBuilder {
             loadCredentials(descriptor)));
   }
 
+  private @Nullable Path findCaCertificate(@Nullable ClusterDescriptor descriptor) {
+    if (caCertificate != null || descriptor == null) {
+      return caCertificate;
+    }
+    Path file = descriptor.credentialsDirectory().resolve(Credentials.CA_CERTIFICATE_FILE);
+    // A file that cannot be read is an error, since the token must not go out without TLS.
+    return Files.notExists(file, LinkOption.NOFOLLOW_LINKS) ? null : file;
+  }
+
   private Credentials loadCredentials(@Nullable ClusterDescriptor descriptor) {
     if (token != null && credentialsDirectory != null) {
       throw new IllegalArgumentException("set the token or the credentials directory, not both");
     } else if (token != null) {
-      return Credentials.createForClient(token, caCertificate);
+      return Credentials.createForClient(token, findCaCertificate(descriptor));
     } else if (caCertificate != null) {
       throw new IllegalArgumentException("the CA certificate needs a token");
     } else if (credentialsDirectory != null) {

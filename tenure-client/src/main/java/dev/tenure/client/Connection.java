@@ -112,7 +112,8 @@ public interface Connection {
   /** Runs {@code task} after a random delay between {@code minDelayNs} and twice that. */
   default void scheduleRetry(long minDelayNs, Runnable task) {
     long delayNs = ThreadLocalRandom.current().nextLong(minDelayNs, 2 * minDelayNs);
-    CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS).execute(task);
+    // The application's own tasks may occupy the common pool.
+    CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, Thread::startVirtualThread).execute(task);
   }
 
   /** Returns the shards of the cluster. */

@@ -73,7 +73,7 @@ final class PartitionConsumer {
   void pollPartition() {
     if (state == State.POLLING) {
       long sentNs = client.getScheduler().getNowNs();
-      client.sendRequest(
+      client.sendPoll(
           partition,
           new TopicRequest.Poll(
               subscription.name,
@@ -112,11 +112,31 @@ final class PartitionConsumer {
 
   private void startHandler(Lease lease) {
     state = State.HANDLING;
+    if (lease.expiryNs - client.getScheduler().getNowNs() < LEASE_NS / 2) {
+      renewBeforeHandling(lease);
+      return;
+    }
     scheduleRenewal(lease);
     subscription.connection.runHandler(() -> {
       boolean hasFailed = !tryHandleBatch(lease);
       client.getScheduler().execute(() -> acknowledgeBatch(lease, hasFailed));
     });
+  }
+
+  /** A batch that has used up its lease in transit is valid unless another subscriber took it. */
+  private void renewBeforeHandling(Lease lease) {
+    long sentNs = client.getScheduler().getNowNs();
+    sendReceipt(
+        createReceipt(lease),
+        /* renewsLease= */ true,
+        response -> {
+          if (subscription.isStopping()
+              || (response instanceof Failure failure && failure.kind() != FailureKind.UNAVAILABLE)) {
+            acknowledgeBatch(lease, /* hasFailed= */ false);
+          } else {
+            startHandler(response instanceof Failure ? lease : new Lease(lease.batch, sentNs));
+          }
+        });
   }
 
   /** Runs on the handler's thread. Returns false if the handler has thrown. */

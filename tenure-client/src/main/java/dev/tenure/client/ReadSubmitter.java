@@ -33,6 +33,9 @@ public interface ReadSubmitter {
     for (int attemptCount = 1; ; attemptCount++) {
       Completion completion =
           submit(new Submission(SystemContexts.APPLICATION, payload, false, null, shard));
+      if (completion.isResultMissing()) {
+        completion = Completion.createRefusal(null, Completion.LATE_RESULT_REFUSAL);
+      }
       if (completion.status() == Completion.Status.COMMITTED) {
         return completion.body();
       } else if (completion.status() == Completion.Status.REJECTED) {

@@ -1,5 +1,11 @@
 package dev.tenure.client;
 
+import dev.tenure.core.client.UnconnectedCalls;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.tenure.core.client.ClientProtocol;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
@@ -37,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link ClientProtocol} on its own event loop, over TCP. Thread-safe. */
 final class SocketConnection implements Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketConnection.class);
+
   /** A wait in a callback throws once it would leave none of this many threads free. */
   private static final int MAX_CALLBACK_THREADS = 256;
 
@@ -47,6 +55,11 @@ final class SocketConnection implements Connection {
   private final SubmissionQueue submissions = new SubmissionQueue(loop);
   private final StartupQueue startupQueue = new StartupQueue(loop);
   private final KeyedBackpressure keyedBackpressure = new KeyedBackpressure();
+  private final UnconnectedCalls unconnectedCalls = new UnconnectedCalls();
+
+  /** The retries that wait for their backoff. Closing runs them, which ends their calls. */
+  private final Set<Runnable> delayedRetries = ConcurrentHashMap.newKeySet();
+
   private final BackgroundTasks backgroundTasks = new BackgroundTasks(loop::execute);
 
   /**
@@ -155,7 +168,7 @@ final class SocketConnection implements Connection {
             onCompletion.accept(
                 isConnected()
                     ? protocol.resultNow().createUnsentCompletion(submission, startNs, refusal)
-                    : ClientProtocol.createUnconnectedCompletion(submission, refusal)));
+                    : unconnectedCalls.completeCall(submission, startNs, refusal)));
   }
 
   @Override
@@ -206,7 +219,14 @@ final class SocketConnection implements Connection {
     queueRequest(
         /* payloadBytes= */ 0,
         startNs,
-        () -> protocol.resultNow().lookUpOutcome(id, startNs, callback),
+        () -> {
+          Long callNs = unconnectedCalls.findSubmittedNs(id);
+          if (callNs == null) {
+            protocol.resultNow().lookUpOutcome(id, startNs, callback);
+          } else {
+            protocol.resultNow().lookUpUnconnectedCall(id, callNs, startNs, callback);
+          }
+        },
         refusal -> callback.accept(Completion.createUnknown(id, refusal.reason())));
   }
 
@@ -230,6 +250,23 @@ final class SocketConnection implements Connection {
   @Override
   public void useWatchClient(Consumer<WatchClient> task) {
     useTopicClient(unused -> task.accept(protocol.resultNow().getWatchClient()));
+  }
+
+  @Override
+  public void scheduleRetry(long minDelayNs, Runnable task) {
+    delayedRetries.add(task);
+    if (isClosed) {
+      runRetry(task);
+    } else {
+      long delayNs = ThreadLocalRandom.current().nextLong(minDelayNs, 2 * minDelayNs);
+      loop.execute(() -> loop.schedule(delayNs, () -> runRetry(task)));
+    }
+  }
+
+  private void runRetry(Runnable task) {
+    if (delayedRetries.remove(task)) {
+      task.run();
+    }
   }
 
   @Override
@@ -295,6 +332,7 @@ final class SocketConnection implements Connection {
     if (isConnected()) {
       protocol.resultNow().close();
     }
+    delayedRetries.forEach(this::runRetry);
   }
 
   private ClusterDialer connectToSeeds(
@@ -366,6 +404,7 @@ final class SocketConnection implements Connection {
   }
 
   private void handleLoopFailure(Throwable failure) {
+    LOG.error("The Tenure client has failed, and closes", failure);
     markClosed(failure);
     protocol.completeExceptionally(failure);
     closeProtocol();

@@ -1,5 +1,8 @@
 package dev.tenure.client;
 
+import dev.tenure.core.topic.TopicResponse.FailureKind;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import dev.tenure.core.client.TopicClient;
 import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.topic.TopicMessage;
@@ -19,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Subscription implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
+  private static final long START_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Passes a message to the application. */
   interface Receiver {
@@ -31,6 +35,10 @@ public final class Subscription implements AutoCloseable {
   private final Receiver receiver;
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final ThreadLocal<Boolean> isInHandler = ThreadLocal.withInitial(() -> false);
+
+  /** Set by the start of the consumers, or by an earlier {@link #close}. */
+  private final AtomicBoolean isStartDecided = new AtomicBoolean();
+
   private volatile boolean isStopping;
 
   // Event loop only.
@@ -51,12 +59,54 @@ public final class Subscription implements AutoCloseable {
       MessageHandler<T> handler) {
     Function<TopicMessage, Message<T>> decoder =
         Message.createDecoder(valueClass, handler.getClass());
-    new Subscriptions(connection).createSubscription(name.topic(), name.name());
     Subscription subscription =
         new Subscription(
             connection, name, message -> handler.handleMessage(decoder.apply(message)));
-    connection.useTopicClient(subscription::startConsumers);
+    if (awaitConnection(connection)) {
+      subscription.createAndStart();
+    } else {
+      LOG.warn("The subscriber of {} starts once its client reaches the cluster", name);
+      connection.runHandler(subscription::startInBackground);
+    }
     return subscription;
+  }
+
+  /** Returns false if no seed has ever answered, and throws if the seeds reject the client. */
+  private static boolean awaitConnection(Connection connection) {
+    connection.requireBlockingAllowed();
+    try {
+      var unused = connection.getShardLayout();
+      return true;
+    } catch (RefusedException e) {
+      if (e.getCode().isRetryable()) {
+        return false;
+      }
+      throw new SubscriptionException(String.valueOf(e.getMessage()), FailureKind.UNAVAILABLE);
+    }
+  }
+
+  private void createAndStart() {
+    new Subscriptions(connection).createSubscription(name.topic(), name.name());
+    if (isStartDecided.compareAndSet(false, true)) {
+      connection.useTopicClient(this::startConsumers);
+    }
+  }
+
+  private void startInBackground() {
+    try {
+      if (!isStopping) {
+        createAndStart();
+      }
+    } catch (RuntimeException e) {
+      if (connection.isClosed()) {
+        termination.complete(null);
+      } else if (e instanceof SubscriptionException exception && exception.isUnavailable()) {
+        connection.scheduleRetry(START_DELAY_NS, () -> connection.runHandler(this::startInBackground));
+      } else {
+        LOG.error("The subscriber of {} cannot start", name, e);
+        termination.completeExceptionally(e);
+      }
+    }
   }
 
   /**
@@ -74,6 +124,12 @@ public final class Subscription implements AutoCloseable {
   @Override
   public void close() {
     isStopping = true;
+    if (isStartDecided.compareAndSet(false, true)) {
+      termination.complete(null);
+    }
+    if (termination.isDone()) {
+      return;
+    }
     try {
       connection.useTopicClient(unused -> stopConsumers());
     } catch (IllegalStateException unused2) {
@@ -136,7 +192,7 @@ public final class Subscription implements AutoCloseable {
     var unused =
         termination.whenComplete((unused2, unused3) -> client.removeCloseListener(closeListener));
     client.addCloseListener(closeListener);
-    consumers.forEach(PartitionConsumer::pollPartition);
+    consumers.forEach(isStopping ? PartitionConsumer::stopPolling : PartitionConsumer::pollPartition);
   }
 
   private void stopConsumers() {

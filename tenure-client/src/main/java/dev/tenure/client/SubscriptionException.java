@@ -24,6 +24,10 @@ public final class SubscriptionException extends RuntimeException {
     };
   }
 
+  boolean isUnavailable() {
+    return kind == FailureKind.UNAVAILABLE;
+  }
+
   /** Returns whether the subscription does not exist. */
   public boolean isSubscriptionMissing() {
     return kind == FailureKind.NO_SUBSCRIPTION;

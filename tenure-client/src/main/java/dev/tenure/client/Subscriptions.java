@@ -1,5 +1,6 @@
 package dev.tenure.client;
 
+import java.util.function.LongSupplier;
 import dev.tenure.core.topic.PartitionBacklog;
 import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.topic.TopicRequest;
@@ -20,10 +21,17 @@ import java.util.stream.Collectors;
  */
 public final class Subscriptions {
   private final Connection connection;
+  private final LongSupplier timeoutNs;
 
   /** Applications call {@link TenureClient#getSubscriptions} instead. */
   public Subscriptions(Connection connection) {
+    this(connection, () -> Long.MAX_VALUE);
+  }
+
+  /** {@code timeoutNs} returns the time that is left for a request. Not for applications. */
+  public Subscriptions(Connection connection, LongSupplier timeoutNs) {
     this.connection = connection;
+    this.timeoutNs = timeoutNs;
   }
 
   /**
@@ -145,6 +153,7 @@ public final class Subscriptions {
         client.sendRequest(
             partition,
             request,
+            timeoutNs.getAsLong(),
             response -> {
               received.add(response);
               if (received.size() == end - start) {

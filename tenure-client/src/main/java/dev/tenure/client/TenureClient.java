@@ -283,6 +283,9 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    * subscription {@code name} unless that exists, and continues at its stored position. Several
    * subscribers of one subscription share its messages.
    *
+   * <p>If a client from the {@link #builder} has yet to reach its cluster after 6 s, this returns,
+   * and the subscriber creates the subscription and starts in the background.
+   *
    * <p>In a simulated cluster, {@code handler} runs inside the simulation, so it must use {@code
    * submit} and not {@code call}. Otherwise it may block, and may call this client.
    *

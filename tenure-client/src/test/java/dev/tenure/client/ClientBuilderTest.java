@@ -2,6 +2,9 @@ package dev.tenure.client;
 
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +19,17 @@ class ClientBuilderTest {
     assertRejected(createBuilder().token(TOKEN).credentials(Path.of("credentials")), "not both");
     assertRejected(createBuilder().caCertificate(Path.of("ca.crt")), "needs a token");
     assertRejected(createBuilder().token(TOKEN).caCertificate(Path.of("none.crt")), "none.crt");
+  }
+
+  @Test
+  void tokenUsesTheCertificateOfTheClusterFile(@TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("ca.crt"), "not a certificate");
+    Path file =
+        Files.writeString(
+            directory.resolve("cluster.json"),
+            "{\"credentials\": \".\", \"nodes\": [{\"address\": \"127.0.0.1:15999\"}]}");
+
+    assertRejected(TenureClient.builder().clusterFile(file).token(TOKEN), "ca.crt");
   }
 
   private static ClientBuilder createBuilder() {

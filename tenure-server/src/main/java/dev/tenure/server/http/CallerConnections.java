@@ -1,5 +1,6 @@
 package dev.tenure.server.http;
 
+import java.util.concurrent.CompletableFuture;
 import dev.tenure.client.Connection;
 import dev.tenure.core.request.Caller;
 import dev.tenure.server.http.EventRoutes.ConnectionOpener;
@@ -38,6 +39,13 @@ final class CallerConnections {
       closeIdleConnections();
     }
     markUsed(request).runWhenOpen(request.getReceivedNs(), action);
+  }
+
+  /** Like {@link #runWhenOpen}, for a caller whose submissions need no order. */
+  Connection awaitConnection(RouteRequest request) {
+    CompletableFuture<Connection> opened = new CompletableFuture<>();
+    runWhenOpen(request, opened::complete);
+    return opened.join();
   }
 
   /** Returns the connection of {@code request}, which then stays open for minutes. */

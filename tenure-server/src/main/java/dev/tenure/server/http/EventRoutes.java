@@ -8,7 +8,6 @@ import dev.tenure.core.request.Caller;
 import dev.tenure.core.request.RequestId;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.VersionPin;
-import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.server.http.JsonOutcomes.LookUpKey;
 import dev.tenure.server.http.SchemaCache.PinnedSchema;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +53,12 @@ public final class EventRoutes {
 
   private final SchemaCache schemas;
   private final CallerConnections connection;
+  private final SchemaConfirmer confirmer;
 
   private EventRoutes(SchemaCache schemas, CallerConnections connection) {
     this.schemas = schemas;
     this.connection = connection;
+    this.confirmer = new SchemaConfirmer(schemas, connection);
   }
 
   /** Adds the routes. {@code opener} is called by a request that finds no open connection. */
@@ -74,33 +74,29 @@ public final class EventRoutes {
     endpoint.addRoute(
         "GET", "/v1/contexts/{class}/{id}/{method}/watch", Access.CLIENT, routes::watchMethod);
     endpoint.addRoute("GET", "/v1/outcomes/{request_id}", Access.CLIENT, routes::lookUpOutcome);
-    new TopicRoutes(
-            routes.connection, (request, shard) -> routes.confirmSchema(request, shard).schema())
-        .addRoutes(endpoint);
+    new TopicRoutes(routes.connection, routes.confirmer).addRoutes(endpoint);
   }
 
   private RouteResponse describeApplication(RouteRequest request) {
     return RouteResponse.ofJson(
-        HttpStatus.OK, OpenApiDocument.describeApplication(confirmSchema(request, 0).schema()));
+        HttpStatus.OK, OpenApiDocument.describeApplication(confirmer.confirmSchema(request).schema()));
   }
 
   private RouteResponse listClasses(RouteRequest request) {
     return RouteResponse.ofJson(
-        HttpStatus.OK, new JsonInvocations(confirmSchema(request, 0).schema()).describeClasses());
+        HttpStatus.OK, new JsonInvocations(confirmer.confirmSchema(request).schema()).describeClasses());
   }
 
   private RouteResponse listContexts(RouteRequest request) {
     JsonListing listing = new JsonListing(request);
     Class<?> type =
-        new JsonInvocations(confirmSchema(request, 0).schema())
+        new JsonInvocations(confirmer.confirmSchema(request).schema())
             .findClass(request.getPathParameter("class"))
             .getType();
-    CompletableFuture<ShardLayout> layout = new CompletableFuture<>();
-    connection.runWhenOpen(request, open -> layout.complete(open.getShardLayout()));
     return listing.readPage(
         type,
         submission -> submitEvent(request, submission, UnaryOperator.identity()),
-        layout.join());
+        connection.awaitConnection(request).getShardLayout());
   }
 
   private RouteResponse createContext(RouteRequest request) {
@@ -119,7 +115,7 @@ public final class EventRoutes {
     request.checkQueryParameters(List.of("arguments", "id", "longs", "stack_trace"));
     request.reserveStream();
     JsonOutcomes outcomes = new JsonOutcomes(request);
-    PinnedSchema pinned = confirmSchema(request, 0);
+    PinnedSchema pinned = confirmer.confirmSchema(request);
     Invocation call =
         JsonArguments.convertBody(
             Objects.toString(request.findQueryParameter("arguments"), "")
@@ -159,7 +155,7 @@ public final class EventRoutes {
           call = convertRequest(request, schema, converter, idempotencyKey);
         } catch (IllegalArgumentException | HttpException e) {
           if (idempotencyKey == null) {
-            PinnedSchema current = confirmSchema(request, 0);
+            PinnedSchema current = confirmer.confirmSchema(request);
             if (current.pin().equals(schema.pin())) {
               throw e;
             }
@@ -262,7 +258,7 @@ public final class EventRoutes {
     if (JsonOutcomes.hasValue(completion)) {
       try {
         // Confirmed afterwards, so that the application is at least as new as the outcome.
-        schema = confirmSchema(request, key.requestId().shard());
+        schema = confirmer.confirmSchema(request);
       } catch (HttpException e) {
         return outcomes.createUndecodedResponse(key.resultId(), completion, e.getMessage());
       }
@@ -270,51 +266,22 @@ public final class EventRoutes {
     return outcomes.createResponse(schema.schema(), key.resultId(), completion);
   }
 
-  /** Returns the application that {@code shard} ran at some time during this call. */
-  private PinnedSchema confirmSchema(RouteRequest request, int shard) {
-    PinnedSchema schema = schemas.getSchema();
-    while (true) {
-      byte[] payload = schema.pin().pinPayload(new byte[0]);
-      Completion completion =
-          submitEvent(
-              request,
-              new Submission(SystemContexts.APPLICATION, payload, false, null, shard),
-              UnaryOperator.identity());
-      if (completion.status() == Completion.Status.COMMITTED) {
-        return schema;
-      }
-      VersionPin current = findCurrentPin(completion);
-      if (JsonOutcomes.isForbidden(completion)) {
-        throw new HttpException(HttpStatus.FORBIDDEN, completion.getReason());
-      } else if (current == null) {
-        throw new HttpException(
-            HttpStatus.BAD_GATEWAY,
-            "this node cannot confirm the cluster's application: " + completion.getReason());
-      }
-      schema = refreshSchema(request, current, shard);
-    }
-  }
-
   /** {@code filter} runs on the connection's thread, as soon as the outcome has arrived. */
   private Completion submitEvent(
       RouteRequest request, Submission submission, UnaryOperator<Completion> filter) {
     long startNs = request.getReceivedNs();
     CompletableFuture<Completion> future = new CompletableFuture<>();
-    connection.runWhenOpen(
-        request,
-        open ->
-            open.submit(
-                submission, startNs, completion -> future.complete(filter.apply(completion))));
-    return future.join();
+    CompletableFuture<Completion> filtered = future.thenApply(filter);
+    connection.runWhenOpen(request, open -> open.submit(submission, startNs, future::complete));
+    return filtered.join();
   }
 
   private Completion submitLookUp(RouteRequest request, RequestId id, JsonOutcomes outcomes) {
     long startNs = request.getReceivedNs();
     CompletableFuture<Completion> future = new CompletableFuture<>();
-    Consumer<Completion> callback =
-        completion -> future.complete(outcomes.admitCompletion(completion));
-    connection.runWhenOpen(request, open -> open.lookUpOutcome(id, startNs, callback));
-    return future.join();
+    CompletableFuture<Completion> admitted = future.thenApply(outcomes::admitCompletion);
+    connection.runWhenOpen(request, open -> open.lookUpOutcome(id, startNs, future::complete));
+    return admitted.join();
   }
 
   /** Returns null unless {@code completion} was ended by the refusal of a stale pin. */

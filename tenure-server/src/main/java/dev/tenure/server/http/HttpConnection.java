@@ -227,7 +227,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       response = route.handler().handleRequest(request);
     } catch (IOException | RuntimeException | StackOverflowError e) {
-      response = createErrorResponse(e);
+      response = createErrorResponse(e, request);
     }
     // The outcome of an event is no document, so this never hides one.
     return response.body() instanceof RouteResponse.Document(byte[] bytes)
@@ -235,6 +235,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         ? RouteResponse.ofError(
             HttpStatus.TOO_MANY_REQUESTS, "overloaded: this node has too many responses pending")
         : response;
+  }
+
+  private static RouteResponse createErrorResponse(
+      Throwable failure, @Nullable RouteRequest request) {
+    RouteResponse event =
+        request != null && failure instanceof HttpException exception
+            ? WatchStream.convertFailure(request, exception)
+            : null;
+    return event == null ? createErrorResponse(failure) : event;
   }
 
   private static RouteResponse createErrorResponse(Throwable failure) {
@@ -258,10 +267,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void rejectRequest(RuntimeException failure) {
+    RouteRequest request = reception == null ? null : reception.request();
     discardReception();
     if (!isAnswering) {
       isAnswering = true;
-      writeResponse(createErrorResponse(failure));
+      writeResponse(createErrorResponse(failure, request));
     }
   }
 

@@ -14,6 +14,10 @@ public final class HttpException extends RuntimeException {
     this.status = status;
   }
 
+  HttpStatus getStatus() {
+    return status;
+  }
+
   HttpException addHeader(String name, String value) {
     headers.put(name, value);
     return this;

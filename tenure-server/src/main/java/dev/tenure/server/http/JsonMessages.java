@@ -36,13 +36,6 @@ final class JsonMessages {
     if (messages.isEmpty()) {
       return RouteResponse.ofJson(HttpStatus.OK, Map.of("messages", messages, "receipt", receipt));
     }
-    int byteCount =
-        messages.stream()
-            .mapToInt(message -> message.key().length() + message.value().length)
-            .sum();
-    if (!request.tryReserveResultBytes(byteCount)) {
-      throw new HttpException(HttpStatus.TOO_MANY_REQUESTS, JsonOutcomes.NO_ROOM_REASON);
-    }
     Schema schema = schemaSource.get();
     RouteResponse.Producer producer =
         output ->

@@ -22,7 +22,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Polls all partitions of a subscription for one HTTP request, on that request's thread.
@@ -38,7 +37,13 @@ final class PartitionPoller {
   /** How long an empty result waits for a partition that has not answered. */
   private static final long LATE_ANSWER_NS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The time that leasing leaves for confirming the application. */
+  private static final long CONFIRMATION_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final long MAX_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(TopicRequest.MAX_WAIT_MS);
+
+  /** A page takes no further partition's batch once it has this many bytes. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** What a receipt says about one partition. */
   record PartitionReceipt(int partition, Receipt receipt, int messageCount) {}
@@ -48,30 +53,70 @@ final class PartitionPoller {
 
   private record Answer(int partition, TopicResponse response) {}
 
+  private final RouteRequest request;
   private final Connection connection;
   private final SubscriptionName subscription;
   private final int partitionCount;
   private final long leaseId = ThreadLocalRandom.current().nextLong() | 1;
 
-  PartitionPoller(Connection connection, SubscriptionName subscription) {
+  PartitionPoller(RouteRequest request, Connection connection, SubscriptionName subscription) {
+    this.request = request;
     this.connection = connection;
     this.subscription = subscription;
     this.partitionCount = Topics.getPartitionCount(connection.getShardLayout().hashShardCount());
   }
 
-  /** Returns at most {@code limit} messages, or none if none is available by {@code deadlineNs}. */
+  /**
+   * Returns at most {@code limit} messages, or none if none is available by {@code deadlineNs}. The
+   * request holds the capacity for them.
+   */
   List<LeasedBatch> pollBatches(int limit, int leaseMs, long deadlineNs) {
     while (true) {
       Set<Integer> readyPartitions = awaitReadyPartitions(deadlineNs);
       List<LeasedBatch> batches = leaseBatches(readyPartitions, limit, leaseMs);
       if (!batches.isEmpty() || System.nanoTime() - deadlineNs >= 0) {
-        return batches;
+        return admitBatches(batches);
       }
     }
   }
 
+  /** Ends the leases of {@code receipts}, and waits only briefly, since they expire anyway. */
+  void releaseLeases(List<PartitionReceipt> receipts) {
+    BlockingQueue<Answer> answers = sendAcknowledgments(receipts, /* count= */ 0);
+    long endNs = System.nanoTime() + GRACE_NS;
+    receipts.forEach(_ -> request.pollQueue(answers, endNs));
+  }
+
+  /** Returns the first of {@code batches} that fit a page and the node, and releases the others. */
+  private List<LeasedBatch> admitBatches(List<LeasedBatch> batches) {
+    int count = 0;
+    for (int pageBytes = 0; count < batches.size() && pageBytes < MAX_PAGE_BYTES; count++) {
+      int batchBytes =
+          batches.get(count).messages().stream()
+              .mapToInt(message -> message.key().length() + message.value().length)
+              .sum();
+      if (!request.tryReserveResultBytes(batchBytes)) {
+        break;
+      }
+      pageBytes += batchBytes;
+    }
+    releaseLeases(batches.stream().skip(count).map(LeasedBatch::receipt).toList());
+    if (count == 0 && !batches.isEmpty()) {
+      throw new HttpException(HttpStatus.TOO_MANY_REQUESTS, JsonOutcomes.NO_ROOM_REASON);
+    }
+    return List.copyOf(batches.subList(0, count));
+  }
+
   /** Acknowledges the first {@code count} messages of {@code receipts}, and ends their leases. */
   void acknowledgeMessages(List<PartitionReceipt> receipts, int count) {
+    BlockingQueue<Answer> answers = sendAcknowledgments(receipts, count);
+    receipts.stream()
+        .map(PartitionReceipt::partition)
+        .distinct()
+        .forEach(_ -> throwIfFailure(takeAnswer(answers).response()));
+  }
+
+  private BlockingQueue<Answer> sendAcknowledgments(List<PartitionReceipt> receipts, int count) {
     Map<Integer, TopicRequest> requests = new HashMap<>();
     int remainingCount = count;
     for (PartitionReceipt part : receipts) {
@@ -83,10 +128,7 @@ final class PartitionPoller {
       Receipt receipt = part.receipt().withSkippedCount(part.messageCount() - processedCount);
       requests.put(part.partition(), new TopicRequest.Acknowledge(subscription, receipt, false));
     }
-    BlockingQueue<Answer> answers = sendRequests(requests);
-    for (int index = 0; index < requests.size(); index++) {
-      throwIfFailure(takeAnswer(answers).response());
-    }
+    return sendRequests(requests);
   }
 
   /** Returns the partitions that have messages and no lease, and waits for the first. */
@@ -100,7 +142,7 @@ final class PartitionPoller {
     long endNs = System.nanoTime() + waitNs + LATE_ANSWER_NS;
     BlockingQueue<Answer> answers = probePartitions((int) Math.ceilDiv(waitNs, 1_000_000));
     for (int count = 0; count < partitionCount; count++) {
-      Answer answer = pollAnswer(answers, endNs);
+      Answer answer = request.pollQueue(answers, endNs);
       if (answer == null) {
         break;
       } else if (isReady(answer)) {
@@ -123,7 +165,7 @@ final class PartitionPoller {
       if (isReady(answer)) {
         ready.add(answer.partition());
       }
-      answer = count < partitionCount ? pollAnswer(answers, graceEndNs) : null;
+      answer = count < partitionCount ? request.pollQueue(answers, graceEndNs) : null;
     }
     return ready;
   }
@@ -151,8 +193,13 @@ final class PartitionPoller {
     }
     BlockingQueue<Answer> answers = sendRequests(requests);
     List<LeasedBatch> batches = new ArrayList<>();
+    Set<Integer> silentPartitions = new HashSet<>(requests.keySet());
     for (int index = 0; index < count; index++) {
-      Answer answer = takeAnswer(answers);
+      Answer answer = request.pollQueue(answers, request.getDeadlineNs() - CONFIRMATION_NS);
+      if (answer == null) {
+        break;
+      }
+      silentPartitions.remove(answer.partition());
       // The next probe reports a failure. Throwing here would abandon the other leases.
       if (answer.response() instanceof Batch batch) {
         int messageCount = batch.messages().size();
@@ -162,6 +209,10 @@ final class PartitionPoller {
                 new PartitionReceipt(answer.partition(), receipt, messageCount), batch.messages()));
       }
     }
+    releaseLeases(
+        silentPartitions.stream()
+            .map(partition -> new PartitionReceipt(partition, Receipt.ofLease(leaseId), 0))
+            .toList());
     Collections.shuffle(batches, ThreadLocalRandom.current());
     return batches;
   }
@@ -169,9 +220,9 @@ final class PartitionPoller {
   private BlockingQueue<Answer> sendRequests(Map<Integer, TopicRequest> requests) {
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     connection.useTopicClient(client ->
-        requests.forEach((partition, request) ->
+        requests.forEach((partition, message) ->
             client.sendRequest(
-                partition, request, response -> answers.add(new Answer(partition, response)))));
+                partition, message, response -> answers.add(new Answer(partition, response)))));
     return answers;
   }
 
@@ -186,20 +237,11 @@ final class PartitionPoller {
     }
   }
 
-  private static Answer takeAnswer(BlockingQueue<Answer> answers) {
-    Answer answer = pollAnswer(answers, System.nanoTime() + TimeUnit.SECONDS.toNanos(10));
+  private Answer takeAnswer(BlockingQueue<Answer> answers) {
+    Answer answer = request.pollQueue(answers, request.getDeadlineNs());
     if (answer == null) {
-      throw new HttpException(HttpStatus.BAD_GATEWAY, "this node's client has not answered");
+      throw new HttpException(HttpStatus.BAD_GATEWAY, "no leader of a partition answered in time");
     }
     return answer;
-  }
-
-  private static @Nullable Answer pollAnswer(BlockingQueue<Answer> answers, long deadlineNs) {
-    try {
-      return answers.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new HttpException(HttpStatus.BAD_GATEWAY, "interrupted while polling");
-    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.tenure.server.http;
 
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.request.Caller;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RouteRequest {
   static final int MAX_BODY_BYTES = 4 << 20;
+
+  /** Follows the longest poll's 8 s, and leaves the rest of the promised 10 s for the response. */
+  private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(9_250);
 
   private final List<String> template;
   private final RequestTarget target;
@@ -125,6 +130,34 @@ public final class RouteRequest {
   /** Returns when the last byte of the request arrived. */
   long getReceivedNs() {
     return receivedNs;
+  }
+
+  /** Returns when every wait for this request ends. */
+  long getDeadlineNs() {
+    return receivedNs + TIMEOUT_NS;
+  }
+
+  long getRemainingNs() {
+    return getDeadlineNs() - System.nanoTime();
+  }
+
+  /** Takes from {@code queue}. Returns null at {@code endNs} or this request's deadline. */
+  <T> @Nullable T pollQueue(BlockingQueue<T> queue, long endNs) {
+    try {
+      return queue.poll(Math.min(endNs - System.nanoTime(), getRemainingNs()), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new HttpException(HttpStatus.BAD_GATEWAY, "interrupted while waiting for the cluster");
+    }
+  }
+
+  /** Returns whether the route answers with server-sent events. */
+  boolean isWatch() {
+    return template.getLast().equals("watch");
+  }
+
+  boolean acceptsEvents() {
+    return headers.getAll("Accept").stream().anyMatch(type -> type.contains(WatchStream.CONTENT_TYPE));
   }
 
   static void checkBodyLength(long length) {

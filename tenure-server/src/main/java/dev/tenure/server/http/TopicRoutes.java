@@ -7,7 +7,6 @@ import dev.tenure.client.Subscriptions;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
-import dev.tenure.core.schema.Schema;
 import dev.tenure.core.topic.Receipt;
 import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.topic.TopicRequest;
@@ -19,7 +18,6 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,13 +37,11 @@ final class TopicRoutes {
   private static final int DEFAULT_LEASE_SECONDS = 30;
 
   private final CallerConnections connection;
-  private final BiFunction<RouteRequest, Integer, Schema> schemaSource;
+  private final SchemaConfirmer confirmer;
 
-  /** {@code schemaSource} returns the application that a shard runs during the call. */
-  TopicRoutes(
-      CallerConnections connection, BiFunction<RouteRequest, Integer, Schema> schemaSource) {
+  TopicRoutes(CallerConnections connection, SchemaConfirmer confirmer) {
     this.connection = connection;
-    this.schemaSource = schemaSource;
+    this.confirmer = confirmer;
   }
 
   void addRoutes(HttpEndpoint endpoint) {
@@ -86,10 +82,8 @@ final class TopicRoutes {
             throw new IllegalArgumentException("this path takes query parameters, and no body");
           }
           request.checkQueryParameters(List.of(parameterNames));
-          CompletableFuture<Connection> opened = new CompletableFuture<>();
-          connection.runWhenOpen(request, opened::complete);
           try {
-            return handler.apply(request, opened.join());
+            return handler.apply(request, connection.awaitConnection(request));
           } catch (SubscriptionException e) {
             HttpStatus status = e.isForbidden() ? HttpStatus.FORBIDDEN : HttpStatus.BAD_GATEWAY;
             throw new HttpException(
@@ -102,23 +96,23 @@ final class TopicRoutes {
   private static RouteResponse listBacklogs(RouteRequest request, Connection open) {
     return RouteResponse.ofJson(
         HttpStatus.OK,
-        new Subscriptions(open).listBacklogs().stream().map(TopicRoutes::describeBacklog).toList());
+        new Subscriptions(open, request::getRemainingNs).listBacklogs().stream().map(TopicRoutes::describeBacklog).toList());
   }
 
   private static RouteResponse createSubscription(RouteRequest request, Connection open) {
     SubscriptionName name = parseName(request);
     int maxBacklogMib = parseNumber(request, "max_backlog_mib", 1, 1 << 20, /* fallback= */ 0);
     if (maxBacklogMib == 0) {
-      new Subscriptions(open).createSubscription(name.topic(), name.name());
+      new Subscriptions(open, request::getRemainingNs).createSubscription(name.topic(), name.name());
     } else {
-      new Subscriptions(open).createSubscription(name.topic(), name.name(), maxBacklogMib);
+      new Subscriptions(open, request::getRemainingNs).createSubscription(name.topic(), name.name(), maxBacklogMib);
     }
     return RouteResponse.ofJson(HttpStatus.OK, Map.of());
   }
 
   private static RouteResponse deleteSubscription(RouteRequest request, Connection open) {
     SubscriptionName name = parseName(request);
-    new Subscriptions(open).deleteSubscription(name.topic(), name.name());
+    new Subscriptions(open, request::getRemainingNs).deleteSubscription(name.topic(), name.name());
     return RouteResponse.ofJson(HttpStatus.OK, Map.of());
   }
 
@@ -131,7 +125,7 @@ final class TopicRoutes {
         parseNumber(
             request, "lease_seconds", 1, TopicRequest.MAX_LEASE_MS / 1_000, DEFAULT_LEASE_SECONDS);
     JsonMessages json = new JsonMessages(request);
-    PartitionPoller poller = new PartitionPoller(open, name);
+    PartitionPoller poller = new PartitionPoller(request, open, name);
     List<LeasedBatch> batches =
         poller.pollBatches(
             limit,
@@ -143,12 +137,12 @@ final class TopicRoutes {
           batches.stream().flatMap(batch -> batch.messages().stream()).toList(),
           encodeReceipt(name, receipts),
           // Confirmed afterwards, so that the application is at least as new as the messages.
-          () -> schemaSource.apply(request, receipts.getFirst().partition()));
+          () -> confirmer.confirmSchema(request).schema());
     } catch (HttpException e) {
-      poller.acknowledgeMessages(receipts, /* count= */ 0);
+      poller.releaseLeases(receipts);
       throw e;
     } catch (IOException e) {
-      poller.acknowledgeMessages(receipts, /* count= */ 0);
+      poller.releaseLeases(receipts);
       throw new IllegalArgumentException(e.getMessage() + "; poll with a lower limit", e);
     }
   }
@@ -157,7 +151,7 @@ final class TopicRoutes {
     SubscriptionName name = parseName(request);
     List<PartitionReceipt> receipts = decodeReceipt(name, request.findQueryParameter("receipt"));
     int messageCount = receipts.stream().mapToInt(PartitionReceipt::messageCount).sum();
-    new PartitionPoller(open, name)
+    new PartitionPoller(request, open, name)
         .acknowledgeMessages(
             receipts, parseNumber(request, "count", 0, messageCount, messageCount));
     return RouteResponse.ofJson(HttpStatus.OK, Map.of());

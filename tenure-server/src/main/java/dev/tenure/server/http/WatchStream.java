@@ -1,5 +1,7 @@
 package dev.tenure.server.http;
 
+import dev.tenure.RefusalCode;
+import java.util.LinkedHashMap;
 import dev.tenure.client.Watch;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
@@ -10,7 +12,6 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcomes of one watch, as server-sent events. */
 final class WatchStream implements RouteResponse.Events {
+  static final String CONTENT_TYPE = "text/event-stream";
+
   /** A comment shows a closed connection, and keeps proxies from closing an open one. */
   private static final int COMMENT_INTERVAL_SECONDS = 5;
 
@@ -36,29 +39,53 @@ final class WatchStream implements RouteResponse.Events {
     this.request = request;
     this.connections = connections;
     this.encoder = encoder;
-    CompletableFuture<Watch> started = new CompletableFuture<>();
-    connections.runWhenOpen(
-        request, open -> started.complete(Watch.start(open, submission, this::replaceOutcome)));
-    watch = started.join();
+    watch = Watch.start(connections.awaitConnection(request), submission, this::replaceOutcome);
   }
 
-  /** Waits for the first outcome. A refusal is then the whole response. */
-  RouteResponse createResponse() throws InterruptedIOException {
-    Completion outcome = pollOutcome(HttpEndpoint.DRAIN_TIMEOUT.toSeconds());
-    if (outcome != null && JsonOutcomes.hasValue(outcome)) {
-      firstOutcome = outcome;
-      return new RouteResponse(HttpStatus.OK, "text/event-stream", this, Map.of());
+  /**
+   * Returns a stream with only the event of {@code failure}, or null unless that is a temporary
+   * failure of a watch. An {@code EventSource} reconnects after no status but 200.
+   */
+  static @Nullable RouteResponse convertFailure(RouteRequest request, HttpException failure) {
+    boolean isOverload = failure.getStatus() == HttpStatus.TOO_MANY_REQUESTS;
+    boolean isTemporary =
+        failure.getStatus() == HttpStatus.BAD_GATEWAY || (isOverload && request.acceptsEvents());
+    if (!isTemporary || !request.isWatch()) {
+      return null;
     }
-    close();
-    return outcome == null
-        ? RouteResponse.ofError(HttpStatus.BAD_GATEWAY, "the first read of the watch timed out")
-        : encoder.apply(outcome);
+    Map<String, String> outcome = new LinkedHashMap<>();
+    outcome.put("outcome", "refused");
+    outcome.put("reason", String.valueOf(failure.getMessage()));
+    outcome.put("code", isOverload ? "overloaded" : "deadline_exceeded");
+    String json = new String(JsonTreeWriter.encodeLine(outcome), StandardCharsets.UTF_8);
+    return new RouteResponse(
+        HttpStatus.OK, CONTENT_TYPE, ("data: " + json + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Waits for the first outcome. A refusal that a reconnection would repeat is the response. */
+  RouteResponse createResponse() {
+    Completion outcome = request.pollQueue(outcomes, request.getDeadlineNs());
+    if (outcome != null && isPermanent(outcome)) {
+      close();
+      return encoder.apply(outcome);
+    }
+    firstOutcome = outcome;
+    return new RouteResponse(HttpStatus.OK, CONTENT_TYPE, this, Map.of());
+  }
+
+  /** The node's own connection is opened again after it was closed or rejected. */
+  private static boolean isPermanent(Completion outcome) {
+    if (outcome.status() != Completion.Status.REFUSED) {
+      return false;
+    }
+    RefusalCode code = outcome.getRefusal().getCode();
+    return !code.isRetryable() && code != RefusalCode.CLOSED && code != RefusalCode.NOT_CONNECTED;
   }
 
   @Override
   public void writeTo(OutputStream output) throws IOException {
     Completion outcome = firstOutcome;
-    for (int idleSeconds = 0; !request.isEndpointStopping(); outcome = pollOutcome(1)) {
+    for (int idleSeconds = 0; !request.isEndpointStopping(); outcome = pollOutcome()) {
       if (outcome != null && EventRoutes.findCurrentPin(outcome) != null) {
         return; // After a deployment, the client's next request is converted anew.
       } else if (outcome != null) {
@@ -88,9 +115,9 @@ final class WatchStream implements RouteResponse.Events {
     outcomes.add(outcome);
   }
 
-  private @Nullable Completion pollOutcome(long seconds) throws InterruptedIOException {
+  private @Nullable Completion pollOutcome() throws InterruptedIOException {
     try {
-      return outcomes.poll(seconds, TimeUnit.SECONDS);
+      return outcomes.poll(1, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for a watch");

@@ -51,6 +51,33 @@ class ClientProtocolTest {
   }
 
   @Test
+  void eventForAnUnknownShardIsRefused() {
+    client.submit(new Submission(CONTEXT, new byte[1], false, null, SHARD_COUNT), completions::add);
+    cluster.runFor(0);
+
+    assertStatuses(REFUSED);
+  }
+
+  @Test
+  void lookUpOfAnUnconnectedCallIsDatedByItsAge() {
+    cluster.epoch = 100;
+    UnconnectedCalls calls = new UnconnectedCalls();
+    RequestId id =
+        calls
+            .completeCall(
+                new Submission(CONTEXT, new byte[1], false, "key"),
+                cluster.getNowNs(),
+                Completion.LATE_RESULT_REFUSAL)
+            .id();
+    cluster.runFor(70_000);
+
+    client.lookUpUnconnectedCall(id, calls.findSubmittedNs(id), cluster.getNowNs(), completions::add);
+    cluster.runFor(0);
+
+    assertThat(cluster.getRequest(0).id().epoch()).isEqualTo(98);
+  }
+
+  @Test
   void unloggedRefusalOfARetryIsIgnoredWhileTheFirstCopyIsLive() {
     submitEvent();
     cluster.runFor(600);

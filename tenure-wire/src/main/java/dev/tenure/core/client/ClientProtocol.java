@@ -3,6 +3,7 @@ package dev.tenure.core.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tenure.core.request.SubmissionTime;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.codec.Wtf8;
@@ -142,7 +143,7 @@ public final class ClientProtocol {
 
   public WatchClient getWatchClient() {
     if (watchClient == null) {
-      watchClient = new WatchClient(this::submit, getTopicClient());
+      watchClient = new WatchClient(this::submit, homeShards, getTopicClient());
     }
     return watchClient;
   }
@@ -178,6 +179,13 @@ public final class ClientProtocol {
           submission.shard() != null
               ? submission.shard()
               : homeShards.getHomeShard(submission.routingContext());
+      if (shard < 0 || shard >= shards.size()) {
+        Refusal refusal =
+            RefusalCause.ABORTED.createRefusal(
+                "the request names shard " + shard + ", and this client knows " + shards.size() + " shards");
+        deferCompletion(() -> callback.accept(Completion.createRefusal(null, refusal)));
+        return;
+      }
       addRequest(
           shard, PendingRequest.createEvent(submission, submittedNs, totals, callback), nowNs);
       return;
@@ -203,12 +211,18 @@ public final class ClientProtocol {
     lookUpOutcome(id, scheduler.getNowNs(), callback);
   }
 
+  /** Looks up one of this client's {@link UnconnectedCalls}, which it submitted at {@code callNs}. */
+  public void lookUpUnconnectedCall(
+      RequestId id, long callNs, long submittedNs, Consumer<Completion> callback) {
+    RequestId routed = routeId(id).withEpoch(SubmissionTime.create(0, 0, 0).encodeAsEpoch());
+    shards.get(routed.shard()).recordSubmissionTime(routed, callNs);
+    lookUpOutcome(routed, submittedNs, callback);
+  }
+
   /** Resolves an unknown outcome, with a timeout that runs from {@code submittedNs}. */
   public void lookUpOutcome(RequestId id, long submittedNs, Consumer<Completion> callback) {
     if (id.shard() == UNSELECTED_SHARD && id.isKeyed()) {
-      RequestId routed =
-          new RequestId(selectShard(id.session()), id.session(), 0, id.epoch(), id.fingerprint());
-      lookUpOutcome(routed, submittedNs, callback);
+      lookUpOutcome(routeId(id), submittedNs, callback);
       return;
     }
     if (id.shard() < 0 || id.shard() >= shards.size()) {
@@ -290,6 +304,10 @@ public final class ClientProtocol {
 
   private int selectShard(UUID keyHash) {
     return Math.floorMod(keyHash.getLeastSignificantBits(), layout.hashShardCount());
+  }
+
+  private RequestId routeId(RequestId id) {
+    return new RequestId(selectShard(id.session()), id.session(), 0, id.epoch(), id.fingerprint());
   }
 
   private RequestId createKeyedId(String key, byte[] payload) {

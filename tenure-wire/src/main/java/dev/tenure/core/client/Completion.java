@@ -1,5 +1,6 @@
 package dev.tenure.core.client;
 
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.RequestId;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Completion(
     Status status, @Nullable RequestId id, int shardCount, byte[] body, boolean isStored) {
+  /** What a read reports if {@link #isResultMissing}. */
+  public static final Refusal LATE_RESULT_REFUSAL =
+      RefusalCause.DEADLINE.createRefusal("deadline exceeded: the result did not arrive in time");
+
   public Completion(Status status, @Nullable RequestId id, int shardCount, byte[] body) {
     this(status, id, shardCount, body, false);
   }
@@ -65,6 +70,14 @@ public record Completion(
   public @Nullable RequestId findLookUpId() {
     boolean hasValue = status == Status.COMMITTED || status == Status.REJECTED;
     return id != null && hasValue && !isStored ? id.withEpoch(RequestId.UNSTORED_EPOCH) : id;
+  }
+
+  /**
+   * Returns whether this commit lacks its result, which was too late. Only the result of a
+   * version query is empty otherwise.
+   */
+  public boolean isResultMissing() {
+    return status == Status.COMMITTED && body.length == 0;
   }
 
   /** Returns the reason of an outcome that is neither committed nor rejected. */

@@ -78,8 +78,12 @@ final class RequestIndex {
       return;
     }
     request.setEpoch(contact.computeSubmissionTime(request.getSubmittedNs()).encodeAsEpoch());
-    unsentSubmittedNs.putIfAbsent(
-        Objects.requireNonNull(request.getId()), request.getSubmittedNs());
+    recordSubmissionTime(Objects.requireNonNull(request.getId()), request.getSubmittedNs());
+  }
+
+  /** {@code id} is that of an unsent call, and has a {@link SubmissionTime}. */
+  void recordSubmissionTime(RequestId id, long submittedNs) {
+    unsentSubmittedNs.putIfAbsent(id, submittedNs);
     if (unsentSubmittedNs.size() > MAX_UNSENT_COUNT) {
       unsentSubmittedNs.pollFirstEntry();
     }

@@ -232,6 +232,10 @@ final class ShardClient {
     request.abandon(refusal);
   }
 
+  void recordSubmissionTime(RequestId id, long submittedNs) {
+    index.recordSubmissionTime(id, submittedNs);
+  }
+
   private void abandonRequest(PendingRequest request, Refusal refusal) {
     index.removeRequest(request);
     request.abandon(refusal);

@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TopicClient {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(8);
+
+  /** The timeout of a batch for as long as its leader's large replies keep arriving. */
+  private static final long TRANSFER_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(2);
+
   private static final long MIN_RESEND_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long REDIRECT_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final Failure CLOSED = new Failure(FailureKind.CLOSED, "the client is closed");
@@ -43,6 +47,14 @@ public final class TopicClient {
     final long deadlineNs;
     final Consumer<ByteReader> onReply;
     final Consumer<Failure> onFailure;
+
+    /** Whether the reply can be large, so that each further copy would send it again. */
+    boolean awaitsBatch;
+
+    /** How long after {@link #deadlineNs} it waits while large replies arrive. */
+    long extensionNs;
+
+    boolean wasReceiving;
     long resendDelayNs = MIN_RESEND_DELAY_NS;
     Scheduler.@Nullable Cancellable timer;
 
@@ -110,14 +122,34 @@ public final class TopicClient {
 
   /** Calls {@code callback} exactly once, within 8 seconds. */
   public void sendRequest(int partition, TopicRequest request, Consumer<TopicResponse> callback) {
+    sendRequest(partition, request, TIMEOUT_NS, callback);
+  }
+
+  /** Calls {@code callback} exactly once, within {@code timeoutNs} and 8 seconds. */
+  public void sendRequest(
+      int partition, TopicRequest request, long timeoutNs, Consumer<TopicResponse> callback) {
+    startCall(createTopicCall(partition, request, Math.min(timeoutNs, TIMEOUT_NS), callback));
+  }
+
+  /** Like {@link #sendRequest}, but waits up to two minutes while its batch may be arriving. */
+  public void sendPoll(int partition, TopicRequest.Poll poll, Consumer<TopicResponse> callback) {
+    Call call = createTopicCall(partition, poll, TIMEOUT_NS, callback);
+    call.extensionNs = TRANSFER_TIMEOUT_NS - TIMEOUT_NS;
+    startCall(call);
+  }
+
+  private Call createTopicCall(
+      int partition, TopicRequest request, long timeoutNs, Consumer<TopicResponse> callback) {
     int waitMs = request instanceof TopicRequest.Poll poll ? poll.waitMs() : 0;
-    startCall(
-        partition,
-        Request.Kind.TOPIC,
-        request,
-        waitMs,
-        reply -> callback.accept(TopicResponse.readFrom(reply)),
-        callback::accept);
+    Call call =
+        new Call(
+            createRequest(partition, Request.Kind.TOPIC, request),
+            TimeUnit.MILLISECONDS.toNanos(waitMs),
+            scheduler.getNowNs() + timeoutNs,
+            reply -> callback.accept(TopicResponse.readFrom(reply)),
+            callback::accept);
+    call.awaitsBatch = request instanceof TopicRequest.Poll poll && poll.maxCount() > 0;
+    return call;
   }
 
   /**
@@ -127,39 +159,30 @@ public final class TopicClient {
   void sendWatchRequest(int shard, WatchRequest request, Consumer<WatchResponse> callback) {
     int waitMs = request instanceof WatchRequest.Poll ? WatchRequest.POLL_WAIT_MS : 0;
     startCall(
-        shard,
-        Request.Kind.WATCH,
-        request,
-        waitMs,
-        reply -> callback.accept(WatchResponse.readFrom(reply)),
-        unused -> {
-          if (!isClosed) {
-            callback.accept(WatchResponse.ENDED);
-          }
-        });
-  }
-
-  private void startCall(
-      int shard,
-      Request.Kind kind,
-      Message request,
-      int waitMs,
-      Consumer<ByteReader> onReply,
-      Consumer<Failure> onFailure) {
-    if (isClosed) {
-      onFailure.accept(CLOSED);
-      return;
-    }
-    RequestId id = new RequestId(shard, session, ++lastSequence, 0);
-    Call call =
         new Call(
-            new Request(kind, id, 0, 0, 0, false, request.encode()),
+            createRequest(shard, Request.Kind.WATCH, request),
             TimeUnit.MILLISECONDS.toNanos(waitMs),
             scheduler.getNowNs() + TIMEOUT_NS,
-            onReply,
-            onFailure);
-    calls.put(id.sequence(), call);
-    transmitCall(call);
+            reply -> callback.accept(WatchResponse.readFrom(reply)),
+            unused -> {
+              if (!isClosed) {
+                callback.accept(WatchResponse.ENDED);
+              }
+            }));
+  }
+
+  private Request createRequest(int shard, Request.Kind kind, Message message) {
+    RequestId id = new RequestId(shard, session, ++lastSequence, 0);
+    return new Request(kind, id, 0, 0, 0, false, message.encode());
+  }
+
+  private void startCall(Call call) {
+    if (isClosed) {
+      call.onFailure.accept(CLOSED);
+    } else {
+      calls.put(call.request.id().sequence(), call);
+      transmitCall(call);
+    }
   }
 
   /** Returns false if {@code reply} belongs to another session. */
@@ -196,9 +219,25 @@ public final class TopicClient {
 
   private void resendCall(Call call) {
     int shard = call.request.id().shard();
+    long lateNs = scheduler.getNowNs() - call.deadlineNs;
+    boolean isReceiving = call.awaitsBatch && network.isReceivingFrom(router.getLeader(shard));
+    // The link is idle for a moment between two replies, so one more check follows the last.
+    boolean mayBeArriving = isReceiving || call.wasReceiving;
+    call.wasReceiving = isReceiving;
+    if (mayBeArriving && lateNs < call.extensionNs) {
+      // Suspicion replaces or bypasses a leader, but this one may have stalled within a reply.
+      if (lateNs >= TIMEOUT_NS) {
+        router.suspectLeader(shard);
+      }
+      call.cancelTimer();
+      call.timer =
+          scheduler.schedule(
+              Math.min(MIN_RESEND_DELAY_NS, call.extensionNs - lateNs), () -> resendCall(call));
+      return;
+    }
     router.suspectLeader(shard);
-    if (scheduler.getNowNs() - call.deadlineNs >= 0) {
-      String reason = "no leader of shard " + shard + " answered within 8 s";
+    if (lateNs >= 0) {
+      String reason = "no leader of shard " + shard + " answered in time";
       removeCall(call).onFailure.accept(new Failure(FailureKind.UNAVAILABLE, reason));
     } else {
       call.resendDelayNs = Math.min(2 * call.resendDelayNs, 4 * MIN_RESEND_DELAY_NS);

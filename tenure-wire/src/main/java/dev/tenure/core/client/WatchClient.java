@@ -2,6 +2,8 @@ package dev.tenure.core.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tenure.core.unit.SystemContexts;
+import java.util.Objects;
 import dev.tenure.core.client.Completion.Status;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.value.StackTraces;
@@ -27,24 +29,39 @@ import org.jspecify.annotations.Nullable;
  * Event loop only.
  */
 public final class WatchClient {
-  /** After a failover every watch of a shard reads, and must leave room for other requests. */
+  /**
+   * For each {@link ReadQueue}. After a failover every watch of a shard reads, and must leave room
+   * for other requests.
+   */
   private static final int MAX_RUNNING_READS = 128;
 
   private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(500);
 
+  /** Coalesces the changes of several shards. */
+  private static final long RESULT_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+  /** A read that has waited this long behind one that fails reports that failure too. */
+  private static final long MAX_UNREPORTED_WAIT_NS = MILLISECONDS.toNanos(5_000);
+
+  /** A read is suspect if it has failed, or if it uses {@code shard} while that has no session. */
+  private record QueueKey(int shard, boolean isSuspect) {}
+
   private final BiConsumer<Submission, Consumer<Completion>> submitter;
+  private final HomeShardCache homeShards;
   private final TopicClient transport;
   private final Map<Integer, WatchSession> sessionsByShard = new HashMap<>();
 
   /** Equal calls share their reads. */
   private final Map<ByteBuffer, WatchedRead> readsByPayload = new LinkedHashMap<>();
 
-  private final Queue<WatchedRead> dueReads = new ArrayDeque<>();
-  private int runningCount;
-  private boolean isStartScheduled;
+  private final Map<QueueKey, ReadQueue> queues = new HashMap<>();
 
-  WatchClient(BiConsumer<Submission, Consumer<Completion>> submitter, TopicClient transport) {
+  WatchClient(
+      BiConsumer<Submission, Consumer<Completion>> submitter,
+      HomeShardCache homeShards,
+      TopicClient transport) {
     this.submitter = submitter;
+    this.homeShards = homeShards;
     this.transport = transport;
     transport.addCloseListener(this::endReads);
   }
@@ -91,18 +108,8 @@ public final class WatchClient {
     List.copyOf(readsByPayload.values()).forEach(read -> read.reportEnd(closed));
   }
 
-  private void scheduleStart() {
-    if (!isStartScheduled) {
-      isStartScheduled = true;
-      transport.getScheduler().execute(this::startDueReads);
-    }
-  }
-
-  private void startDueReads() {
-    isStartScheduled = false;
-    while (runningCount < MAX_RUNNING_READS && !dueReads.isEmpty()) {
-      dueReads.remove().startRead();
-    }
+  private long getNowNs() {
+    return transport.getScheduler().getNowNs();
   }
 
   private WatchSession getSession(Source source) {
@@ -124,6 +131,60 @@ public final class WatchClient {
         };
   }
 
+  /** The due reads that wait for the same shard, so that its failure delays no others. */
+  private final class ReadQueue {
+    final Queue<WatchedRead> dueReads = new ArrayDeque<>();
+
+    /** The end of {@link #dueReads}: those that have reported no failure since they became due. */
+    final Queue<WatchedRead> unreportedReads = new ArrayDeque<>();
+
+    int runningCount;
+    boolean isStartScheduled;
+
+    void addRead(WatchedRead read) {
+      dueReads.add(read);
+      unreportedReads.add(read);
+      scheduleStart();
+    }
+
+    void releaseRead() {
+      runningCount--;
+      scheduleStart();
+    }
+
+    void reportFailure(Completion failure) {
+      while (!unreportedReads.isEmpty()
+          && getNowNs() - unreportedReads.element().dueNs >= MAX_UNREPORTED_WAIT_NS) {
+        WatchedRead read = unreportedReads.remove();
+        if (!read.isEnded) {
+          read.admitNewListeners();
+          read.reportOutcome(failure);
+        }
+      }
+    }
+
+    private void scheduleStart() {
+      if (!isStartScheduled) {
+        isStartScheduled = true;
+        transport.getScheduler().execute(this::startDueReads);
+      }
+    }
+
+    private void startDueReads() {
+      isStartScheduled = false;
+      while (runningCount < MAX_RUNNING_READS && !dueReads.isEmpty()) {
+        if (unreportedReads.size() == dueReads.size()) {
+          unreportedReads.remove();
+        }
+        WatchedRead read = dueReads.remove();
+        if (!read.isEnded) {
+          runningCount++;
+          read.startRead(this);
+        }
+      }
+    }
+  }
+
   private final class WatchedRead {
     final Submission submission;
     final Runnable markStale = this::markStale;
@@ -141,6 +202,7 @@ public final class WatchClient {
     /** Whether a read is due, running, or about to be retried. */
     boolean isBusy;
 
+    long dueNs;
     boolean isStale;
     boolean isEnded;
 
@@ -156,42 +218,67 @@ public final class WatchClient {
       isStale = true;
       if (!isBusy) {
         isBusy = true;
-        dueReads.add(this);
-        scheduleStart();
+        dueNs = getNowNs();
+        queues.computeIfAbsent(selectQueue(), unused -> new ReadQueue()).addRead(this);
       }
     }
 
-    void startRead() {
-      if (!isEnded) {
-        isStale = false;
-        joiningListeners.addAll(newListeners);
-        newListeners.clear();
-        runningCount++;
-        submitter.accept(submission, this::handleCompletion);
+    private QueueKey selectQueue() {
+      for (Source source : sources) {
+        if (getSession(source).isInterrupted()) {
+          return new QueueKey(source.shard(), true);
+        }
       }
+      boolean hasFailed = lastOutcome != null && !hasValue(lastOutcome);
+      return new QueueKey(homeShards.getHomeShard(submission.routingContext()), hasFailed);
     }
 
-    void handleCompletion(Completion completion) {
-      runningCount--;
-      scheduleStart();
+    void startRead(ReadQueue queue) {
+      isStale = false;
+      admitNewListeners();
+      long startNs = getNowNs();
+      submitter.accept(submission, completion -> handleCompletion(completion, queue, startNs));
+    }
+
+    void admitNewListeners() {
+      joiningListeners.addAll(newListeners);
+      newListeners.clear();
+    }
+
+    void handleCompletion(Completion completion, ReadQueue queue, long startNs) {
+      queue.releaseRead();
       if (isEnded) {
         return;
       } else if (isFinal(completion)) {
         reportEnd(completion);
-      } else if (hasValue(completion)) {
+      } else if (hasValue(completion) && !completion.isResultMissing()) {
         WatchedResult result = WatchedResult.decode(completion.body());
-        replaceSources(new LinkedHashSet<>(result.sources()));
-        reportOutcome(
-            new Completion(completion.status(), null, completion.shardCount(), result.value()));
-        finishRead();
+        // A run that was rejected before it used a context needs a session to learn of deployments.
+        replaceSources(
+            result.sources().isEmpty()
+                ? Set.of(new Source(Objects.requireNonNull(completion.id()).shard(), SystemContexts.APPLICATION))
+                : new LinkedHashSet<>(result.sources()));
+        boolean isChanged =
+            reportOutcome(
+                new Completion(completion.status(), null, completion.shardCount(), result.value()));
+        long delayNs = startNs + RESULT_INTERVAL_NS - getNowNs();
+        if (isChanged && delayNs > 0) {
+          transport.getScheduler().schedule(delayNs, this::finishRead);
+        } else {
+          finishRead();
+        }
       } else {
         // A read has no effect, so an unknown one is as good as refused.
-        reportOutcome(
+        Completion failure =
             Completion.createRefusal(
                 null,
-                completion.status() == Status.REFUSED
-                    ? completion.getRefusal()
-                    : RefusalCause.SILENT_SHARD.createRefusal(completion.getReason())));
+                switch (completion.status()) {
+                  case REFUSED -> completion.getRefusal();
+                  case COMMITTED -> Completion.LATE_RESULT_REFUSAL;
+                  default -> RefusalCause.SILENT_SHARD.createRefusal(completion.getReason());
+                });
+        reportOutcome(failure);
+        queue.reportFailure(failure);
         isStale = true;
         transport.getScheduler().schedule(RETRY_DELAY_NS, this::finishRead);
       }
@@ -204,13 +291,15 @@ public final class WatchClient {
       }
     }
 
-    void reportOutcome(Completion outcome) {
-      boolean isSame = lastOutcome != null && isSameOutcome(lastOutcome, outcome);
+    /** Returns whether {@code outcome} replaces a different one. */
+    boolean reportOutcome(Completion outcome) {
+      boolean isChanged = lastOutcome != null && !isSameOutcome(lastOutcome, outcome);
       lastOutcome = outcome;
       listeners.addAll(joiningListeners);
-      List<Consumer<Completion>> receivers = List.copyOf(isSame ? joiningListeners : listeners);
+      List<Consumer<Completion>> receivers = List.copyOf(isChanged ? listeners : joiningListeners);
       joiningListeners.clear();
       receivers.forEach(listener -> listener.accept(outcome));
+      return isChanged;
     }
 
     void reportEnd(Completion refusal) {

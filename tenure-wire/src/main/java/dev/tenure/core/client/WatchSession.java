@@ -36,6 +36,9 @@ final class WatchSession {
   private Set<ContextKey> sentContexts = Set.of();
   private boolean isEditing;
 
+  /** From the end of a session until the leader has opened the next. */
+  private boolean isInterrupted;
+
   /** Rises when the leader's session ends, so that late answers to it are ignored. */
   private int generation;
 
@@ -47,6 +50,10 @@ final class WatchSession {
     this.shard = shard;
     this.transport = transport;
     this.lastEndNs = transport.getScheduler().getNowNs() - MIN_REOPEN_INTERVAL_NS;
+  }
+
+  boolean isInterrupted() {
+    return isInterrupted;
   }
 
   void addListener(ContextKey context, Runnable listener) {
@@ -91,6 +98,7 @@ final class WatchSession {
         edit,
         response -> {
           isEditing = false;
+          isInterrupted = false;
           sentContexts = Set.of();
           if (sessionId == WatchRequest.NEW_SESSION) {
             sessionId = response.sessionId();
@@ -138,6 +146,7 @@ final class WatchSession {
   /** The listeners also read before the next session opens, and so learn of an outage. */
   private void endSession() {
     generation++;
+    isInterrupted = !listenersByContext.isEmpty();
     sessionId = WatchRequest.NEW_SESSION;
     sentContexts = Set.of();
     unsentContexts.clear();
