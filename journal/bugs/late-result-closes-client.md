@@ -7,4 +7,4 @@ A page of a listing or search threw `MalformedDataException` in the same way.
 
 **Fix.** Both treat a missing result as a retryable refusal. A failure of the loop is logged.
 
-**Tests.** `WatchOutageTest.lateResultIsARetryableFailure`.
+**Tests.** `ClientProtocolTest.lateResultOfAWatchIsARetryableRefusal`, `ReadSubmitterTest`.

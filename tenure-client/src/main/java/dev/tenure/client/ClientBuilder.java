@@ -1,12 +1,12 @@
 package dev.tenure.client;
 
-import java.nio.file.LinkOption;
-import java.nio.file.Files;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.Credentials;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -52,7 +52,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets a {@code cluster.json}, which gives the seeds, the token and the CA certificate unless those are set. */
+  /**
+   * Sets a {@code cluster.json}, which gives the seeds, the token and the CA certificate unless
+   * those are set.
+   */
   public ClientBuilder clusterFile(Path file) {
     clusterFile = file;
     return this;

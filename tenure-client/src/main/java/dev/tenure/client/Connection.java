@@ -113,7 +113,8 @@ public interface Connection {
   default void scheduleRetry(long minDelayNs, Runnable task) {
     long delayNs = ThreadLocalRandom.current().nextLong(minDelayNs, 2 * minDelayNs);
     // The application's own tasks may occupy the common pool.
-    CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, Thread::startVirtualThread).execute(task);
+    CompletableFuture.delayedExecutor(delayNs, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+        .execute(task);
   }
 
   /** Returns the shards of the cluster. */

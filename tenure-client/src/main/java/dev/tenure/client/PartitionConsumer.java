@@ -131,7 +131,8 @@ final class PartitionConsumer {
         /* renewsLease= */ true,
         response -> {
           if (subscription.isStopping()
-              || (response instanceof Failure failure && failure.kind() != FailureKind.UNAVAILABLE)) {
+              || (response instanceof Failure failure
+                  && failure.kind() != FailureKind.UNAVAILABLE)) {
             acknowledgeBatch(lease, /* hasFailed= */ false);
           } else {
             startHandler(response instanceof Failure ? lease : new Lease(lease.batch, sentNs));

@@ -1,15 +1,10 @@
 package dev.tenure.client;
 
-import dev.tenure.core.client.UnconnectedCalls;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.tenure.core.client.ClientProtocol;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import dev.tenure.core.client.TopicClient;
+import dev.tenure.core.client.UnconnectedCalls;
 import dev.tenure.core.client.WatchClient;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Counters;
@@ -30,16 +25,21 @@ import java.net.ConnectException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the {@link ClientProtocol} on its own event loop, over TCP. Thread-safe. */
 final class SocketConnection implements Connection {

@@ -1,16 +1,16 @@
 package dev.tenure.client;
 
-import dev.tenure.core.topic.TopicResponse.FailureKind;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeUnit;
 import dev.tenure.core.client.TopicClient;
 import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.topic.TopicMessage;
 import dev.tenure.core.topic.TopicResponse;
+import dev.tenure.core.topic.TopicResponse.FailureKind;
 import dev.tenure.core.topic.Topics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,7 +101,8 @@ public final class Subscription implements AutoCloseable {
       if (connection.isClosed()) {
         termination.complete(null);
       } else if (e instanceof SubscriptionException exception && exception.isUnavailable()) {
-        connection.scheduleRetry(START_DELAY_NS, () -> connection.runHandler(this::startInBackground));
+        connection.scheduleRetry(
+            START_DELAY_NS, () -> connection.runHandler(this::startInBackground));
       } else {
         LOG.error("The subscriber of {} cannot start", name, e);
         termination.completeExceptionally(e);
@@ -192,7 +193,8 @@ public final class Subscription implements AutoCloseable {
     var unused =
         termination.whenComplete((unused2, unused3) -> client.removeCloseListener(closeListener));
     client.addCloseListener(closeListener);
-    consumers.forEach(isStopping ? PartitionConsumer::stopPolling : PartitionConsumer::pollPartition);
+    consumers.forEach(
+        isStopping ? PartitionConsumer::stopPolling : PartitionConsumer::pollPartition);
   }
 
   private void stopConsumers() {

@@ -1,6 +1,5 @@
 package dev.tenure.client;
 
-import java.util.function.LongSupplier;
 import dev.tenure.core.topic.PartitionBacklog;
 import dev.tenure.core.topic.SubscriptionName;
 import dev.tenure.core.topic.TopicRequest;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**

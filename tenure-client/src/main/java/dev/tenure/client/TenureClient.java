@@ -119,7 +119,8 @@ public final class TenureClient extends TypedCalls implements AutoCloseable {
    *       expired, and do not run.
    *   <li>Arguments are compared by a 64-bit hash of their values as sent. The class of a
    *       collection does not count, and the order of a set or map counts only if its declared type
-   *       is sequenced and not sorted.
+   *       is sequenced and not sorted. For a {@code Collection} parameter, a set equals a list of
+   *       its elements.
    *   <li>If a deployment has changed the result's type, a repetition is committed, and reading its
    *       result throws {@link UnreadableResultException}.
    * </ul>

@@ -21,10 +21,10 @@ import org.junit.jupiter.api.Test;
 class UnconnectedClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private final ServerSocket seed = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+  private final ServerSocket seed = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final SocketConnection connection =
       SocketConnection.openLazily(
-          List.of(new Address("127.0.0.1", seed.getLocalPort())),
+          List.of(new Address(seed.getInetAddress().getHostAddress(), seed.getLocalPort())),
           ClusterMap.NO_CLUSTER,
           Credentials.createForClient("t".repeat(32), /* caCertificate= */ null));
   private final CompletableFuture<Boolean> retry = new CompletableFuture<>();
@@ -65,8 +65,8 @@ class UnconnectedClientTest {
   @Test
   void subscriberWaitsInTheBackgroundUntilItOrItsClientIsClosed() {
     TenureClient client = new TenureClient(connection);
-    Subscription first = client.subscribe("offers", "first", String.class, unused -> {});
-    Subscription second = client.subscribe("offers", "second", String.class, unused -> {});
+    Subscription first = client.subscribe("offers", "first", String.class, _ -> {});
+    Subscription second = client.subscribe("offers", "second", String.class, _ -> {});
 
     first.close();
     assertThat(first.getTermination()).succeedsWithin(TIMEOUT);

@@ -106,6 +106,11 @@ public final class VersionedRunner implements EventRunner {
   }
 
   @Override
+  public List<Long> computeAliasHashes(byte[] payload) {
+    return latest.application.runner().computeAliasHashes(payload);
+  }
+
+  @Override
   public @Nullable String findMethodName(int methodId) {
     return latest.application.runner().findMethodName(methodId);
   }

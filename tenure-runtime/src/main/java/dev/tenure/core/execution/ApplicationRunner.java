@@ -9,6 +9,7 @@ import dev.tenure.core.run.EventInput;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.run.StateView;
+import dev.tenure.core.schema.CallAliases;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.store.UnitReader;
@@ -17,22 +18,26 @@ import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.OutboxKeys;
 import dev.tenure.core.unit.SystemContexts;
 import java.lang.reflect.Modifier;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the events of one loaded application on one node. Thread-safe. */
 public final class ApplicationRunner implements EventRunner {
   private final ApplicationCatalog catalog;
+  private final CallAliases aliases;
   private final CounterProfiles counterProfiles = new CounterProfiles();
 
   /** Creates a runner without deployments, whose nodes share one JVM and so its regional rules. */
   public ApplicationRunner(ApplicationCode code) {
     this.catalog = new ApplicationCatalog(code, VersionHistory.EMPTY, RegionalRulesListener.NONE);
+    this.aliases = new CallAliases(catalog.getSchema());
   }
 
   public ApplicationRunner(
       ApplicationCode code, VersionHistory history, RegionalRulesCheck rulesCheck) {
     this.catalog = new ApplicationCatalog(code, history, rulesCheck);
+    this.aliases = new CallAliases(catalog.getSchema());
   }
 
   @Override
@@ -93,6 +98,11 @@ public final class ApplicationRunner implements EventRunner {
 
   public LostIdentityCheck getIdentityCheck() {
     return catalog.getIdentityCheck();
+  }
+
+  @Override
+  public List<Long> computeAliasHashes(byte[] payload) {
+    return aliases.computeAliasHashes(payload);
   }
 
   @Override

@@ -1,10 +1,10 @@
 package dev.tenure.server.http;
 
-import java.util.concurrent.CompletableFuture;
 import dev.tenure.client.Connection;
 import dev.tenure.core.request.Caller;
 import dev.tenure.server.http.EventRoutes.ConnectionOpener;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -79,12 +79,14 @@ public final class EventRoutes {
 
   private RouteResponse describeApplication(RouteRequest request) {
     return RouteResponse.ofJson(
-        HttpStatus.OK, OpenApiDocument.describeApplication(confirmer.confirmSchema(request).schema()));
+        HttpStatus.OK,
+        OpenApiDocument.describeApplication(confirmer.confirmSchema(request).schema()));
   }
 
   private RouteResponse listClasses(RouteRequest request) {
     return RouteResponse.ofJson(
-        HttpStatus.OK, new JsonInvocations(confirmer.confirmSchema(request).schema()).describeClasses());
+        HttpStatus.OK,
+        new JsonInvocations(confirmer.confirmSchema(request).schema()).describeClasses());
   }
 
   private RouteResponse listContexts(RouteRequest request) {

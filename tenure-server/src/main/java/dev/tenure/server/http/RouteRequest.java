@@ -1,7 +1,5 @@
 package dev.tenure.server.http;
 
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.request.Caller;
@@ -12,6 +10,8 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,8 @@ public final class RouteRequest {
   /** Takes from {@code queue}. Returns null at {@code endNs} or this request's deadline. */
   <T> @Nullable T pollQueue(BlockingQueue<T> queue, long endNs) {
     try {
-      return queue.poll(Math.min(endNs - System.nanoTime(), getRemainingNs()), TimeUnit.NANOSECONDS);
+      return queue.poll(
+          Math.min(endNs - System.nanoTime(), getRemainingNs()), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new HttpException(HttpStatus.BAD_GATEWAY, "interrupted while waiting for the cluster");
@@ -157,7 +158,8 @@ public final class RouteRequest {
   }
 
   boolean acceptsEvents() {
-    return headers.getAll("Accept").stream().anyMatch(type -> type.contains(WatchStream.CONTENT_TYPE));
+    return headers.getAll("Accept").stream()
+        .anyMatch(type -> type.contains(WatchStream.CONTENT_TYPE));
   }
 
   static void checkBodyLength(long length) {

@@ -96,16 +96,19 @@ final class TopicRoutes {
   private static RouteResponse listBacklogs(RouteRequest request, Connection open) {
     return RouteResponse.ofJson(
         HttpStatus.OK,
-        new Subscriptions(open, request::getRemainingNs).listBacklogs().stream().map(TopicRoutes::describeBacklog).toList());
+        new Subscriptions(open, request::getRemainingNs)
+            .listBacklogs().stream().map(TopicRoutes::describeBacklog).toList());
   }
 
   private static RouteResponse createSubscription(RouteRequest request, Connection open) {
     SubscriptionName name = parseName(request);
     int maxBacklogMib = parseNumber(request, "max_backlog_mib", 1, 1 << 20, /* fallback= */ 0);
     if (maxBacklogMib == 0) {
-      new Subscriptions(open, request::getRemainingNs).createSubscription(name.topic(), name.name());
+      new Subscriptions(open, request::getRemainingNs)
+          .createSubscription(name.topic(), name.name());
     } else {
-      new Subscriptions(open, request::getRemainingNs).createSubscription(name.topic(), name.name(), maxBacklogMib);
+      new Subscriptions(open, request::getRemainingNs)
+          .createSubscription(name.topic(), name.name(), maxBacklogMib);
     }
     return RouteResponse.ofJson(HttpStatus.OK, Map.of());
   }

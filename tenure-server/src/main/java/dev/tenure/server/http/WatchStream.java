@@ -1,7 +1,6 @@
 package dev.tenure.server.http;
 
 import dev.tenure.RefusalCode;
-import java.util.LinkedHashMap;
 import dev.tenure.client.Watch;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -50,7 +50,8 @@ class SlowShardRoutesTest {
   private static final String SUBSCRIPTION = "/v1/topics/news/subscriptions/web";
   private static final String WATCH = "/v1/contexts/Vault/a/getBalance/watch";
   private static final Refusal REFUSAL = RefusalCause.DEADLINE.createRefusal("deadline exceeded");
-  private static final Answer COMMIT = new Answer(Reply.Status.COMMITTED, new byte[0], Duration.ZERO);
+  private static final Answer COMMIT =
+      new Answer(Reply.Status.COMMITTED, new byte[0], Duration.ZERO);
   private static final Answer REFUSED =
       new Answer(Reply.Status.REFUSED, REFUSAL.encode(), Duration.ZERO);
 
@@ -117,7 +118,9 @@ class SlowShardRoutesTest {
     long publicationNs = System.nanoTime() + Duration.ofMillis(6_300).toNanos();
     answerTopicRequests((_, request) -> {
       Duration wait = Duration.ofNanos(Math.max(0, publicationNs - System.nanoTime()));
-      return request instanceof TopicRequest.Poll poll && wait.toMillis() >= poll.waitMs() && wait.isPositive()
+      return request instanceof TopicRequest.Poll poll
+              && wait.toMillis() >= poll.waitMs()
+              && wait.isPositive()
           ? createAnswer(new TopicResponse.Done(), Duration.ofMillis(poll.waitMs()))
           : createAnswer(createBatch(1), wait);
     });

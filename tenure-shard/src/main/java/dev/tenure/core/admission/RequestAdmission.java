@@ -106,12 +106,13 @@ public final class RequestAdmission {
   public void handleRequest(Address client, Request received) {
     // Replies report whether the ticks are late.
     leader.requestTick();
-    Request request = outcomes.resolveSubmissionTime(received);
+    Request aliased = events.addAliases(received);
+    Request request = outcomes.resolveSubmissionTime(aliased);
     byte[] outcomeKey = outcomes.selectOutcomeKey(request, events.getActiveVersion());
     Refusal revocation = TokenCheck.findRevocation(client, leader.getStore());
     PendingRequest pending =
         new PendingRequest(
-            client, revocation != null, received.id(), request, outcomeKey, leader.getNowNs());
+            client, revocation != null, aliased.id(), request, outcomeKey, leader.getNowNs());
     if (request.kind() == Request.Kind.PROBE) {
       requests.sendStatus(pending, Reply.Status.READY);
       return;

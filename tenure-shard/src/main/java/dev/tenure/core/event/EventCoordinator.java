@@ -18,6 +18,8 @@ import dev.tenure.core.read.SnapshotReads;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.relocation.RelocationController;
 import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
+import dev.tenure.core.request.RequestId;
 import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.share.CounterSplitter;
 import dev.tenure.core.share.ShareEventStarter;
@@ -181,6 +183,14 @@ public final class EventCoordinator {
   /** Returns why this shard's application cannot run a client's {@code payload}, if it cannot. */
   public @Nullable Refusal findVersionRefusal(byte[] payload) {
     return runner.findVersionRefusal(payload, leader.getStore()::getValue);
+  }
+
+  /** Returns {@code request}, with the aliases of its call if it has an idempotency key. */
+  public Request addAliases(Request request) {
+    RequestId id = request.id();
+    return id.isKeyed() && request.kind() == Request.Kind.RETRY && !id.fingerprint().isAbsent()
+        ? request.withId(id.withAliasHashes(runner.computeAliasHashes(request.payload())))
+        : request;
   }
 
   /** Reports that {@code fromShard} handed an event down for {@code context}. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param status committed, rejected or refused, if it is stored
  * @param body the encoded result or exception, or the encoded {@link Refusal}
  * @param fingerprint that of the call, if it has an idempotency key.
- * @param requiredRoles those that a client needs to learn it. They are stored last, if at all
+ * @param requiredRoles those that a client needs to learn it. They and the aliases of {@code
+ *     fingerprint} are stored last, if at all
  */
 public record EventOutcome(
     Reply.Status status,
@@ -37,12 +38,17 @@ public record EventOutcome(
   }
 
   public static EventOutcome readFrom(ByteReader reader) {
-    return new EventOutcome(
-        reader.readEnum(Reply.Status.values()),
-        reader.readVarInt(),
-        reader.readBytes(),
-        KeyFingerprints.readFrom(reader),
-        RequiredRoles.readRemaining(reader));
+    EventOutcome outcome =
+        new EventOutcome(
+            reader.readEnum(Reply.Status.values()),
+            reader.readVarInt(),
+            reader.readBytes(),
+            KeyFingerprints.readFrom(reader),
+            RequiredRoles.readRemaining(reader));
+    return reader.hasRemaining()
+        ? outcome.withFingerprint(
+            outcome.fingerprint.withAliasHashes(reader.readList(ByteReader::readLong)))
+        : outcome;
   }
 
   /** Returns why the event was refused, or null if it was not. */
@@ -72,6 +78,12 @@ public record EventOutcome(
       fingerprint.writeTo(writer);
     }
     requiredRoles.appendTo(writer);
-    return requiredRoles.isEmpty() ? writer.getBuffer() : writer.toByteArray();
+    if (!fingerprint.aliasHashes().isEmpty()) {
+      if (requiredRoles.isEmpty()) {
+        writer.writeVarInt(0); // The number of role lists.
+      }
+      writer.writeList(fingerprint.aliasHashes(), (hash, output) -> output.writeLong(hash));
+    }
+    return writer.getSize() == length ? writer.getBuffer() : writer.toByteArray();
   }
 }

@@ -149,11 +149,12 @@ final class EventProposals {
   }
 
   EventOutcome getOutcome() {
-    return getCurrent().getOutcome(event.countShards(), spec, leader.borrowCursor());
+    return getCurrent().getOutcome(event.countShards(), spec, leader.borrowCursor(), events.runner);
   }
 
   byte[] getEncodedOutcome() {
-    return getCurrent().getEncodedOutcome(event.countShards(), spec, leader.borrowCursor());
+    return getCurrent()
+        .getEncodedOutcome(event.countShards(), spec, leader.borrowCursor(), events.runner);
   }
 
   /** Applies the remote effects of the committed plan to the node's cache. */

@@ -5,6 +5,7 @@ import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.run.EventRunner;
 import dev.tenure.core.run.RunReport;
 import dev.tenure.core.run.RunResult;
 import dev.tenure.core.schema.CallFingerprint;
@@ -74,7 +75,7 @@ final class Proposal {
   }
 
   /** Returns the run's outcome. Only the {@code shardCount} of the first call counts. */
-  EventOutcome getOutcome(int shardCount, EventSpec spec, ClaimCursor cursor) {
+  EventOutcome getOutcome(int shardCount, EventSpec spec, ClaimCursor cursor, EventRunner runner) {
     if (outcome == null) {
       RunResult.Planned planned = Objects.requireNonNull(run);
       outcome =
@@ -84,15 +85,16 @@ final class Proposal {
               planned.result(),
               spec.hasIdempotencyKey(cursor)
                   ? CallFingerprint.computeFingerprint(spec.payload())
+                      .withAliasHashes(runner.computeAliasHashes(spec.payload()))
                   : RequestId.NO_FINGERPRINT,
               planned.requiredRoles());
     }
     return outcome;
   }
 
-  byte[] getEncodedOutcome(int shardCount, EventSpec spec, ClaimCursor cursor) {
+  byte[] getEncodedOutcome(int shardCount, EventSpec spec, ClaimCursor cursor, EventRunner runner) {
     if (encodedOutcome == null) {
-      encodedOutcome = getOutcome(shardCount, spec, cursor).encode();
+      encodedOutcome = getOutcome(shardCount, spec, cursor, runner).encode();
     }
     return encodedOutcome;
   }

@@ -51,6 +51,19 @@ class ClientProtocolTest {
   }
 
   @Test
+  void lateResultOfAWatchIsARetryableRefusal() {
+    client
+        .getWatchClient()
+        .addListener(new Submission(CONTEXT, new byte[1], false, null), completions::add);
+    cluster.runFor(0);
+    cluster.replyLogged(0, Reply.Status.RESULT_FOLLOWS);
+    cluster.runFor(8_100);
+
+    assertStatuses(REFUSED);
+    assertThat(WatchClient.isFinal(completions.getFirst())).isFalse();
+  }
+
+  @Test
   void eventForAnUnknownShardIsRefused() {
     client.submit(new Submission(CONTEXT, new byte[1], false, null, SHARD_COUNT), completions::add);
     cluster.runFor(0);
@@ -71,7 +84,8 @@ class ClientProtocolTest {
             .id();
     cluster.runFor(70_000);
 
-    client.lookUpUnconnectedCall(id, calls.findSubmittedNs(id), cluster.getNowNs(), completions::add);
+    client.lookUpUnconnectedCall(
+        id, calls.findSubmittedNs(id), cluster.getNowNs(), completions::add);
     cluster.runFor(0);
 
     assertThat(cluster.getRequest(0).id().epoch()).isEqualTo(98);

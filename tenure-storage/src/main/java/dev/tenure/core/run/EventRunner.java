@@ -2,6 +2,7 @@ package dev.tenure.core.run;
 
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
+import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,11 @@ public interface EventRunner {
   default @Nullable Refusal findVersionRefusal(
       byte[] payload, BiFunction<ContextKey, byte[], byte @Nullable []> units) {
     return null;
+  }
+
+  /** Returns the hashes of the other payloads that are the same call as {@code payload}. */
+  default List<Long> computeAliasHashes(byte[] payload) {
+    return List.of();
   }
 
   /** Returns a name such as {@code Course.enroll}, or null if the application lacks the method. */

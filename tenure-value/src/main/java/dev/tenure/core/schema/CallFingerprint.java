@@ -30,7 +30,7 @@ public final class CallFingerprint {
     }
   }
 
-  private static long hashCall(Invocation call, byte[] canonicalArguments) {
+  static long hashCall(Invocation call, byte[] canonicalArguments) {
     ByteWriter writer = new ByteWriter().writeEnum(call.kind()).writeInt(call.methodId());
     call.target().writeTo(writer);
     writer.writeRaw(canonicalArguments);

@@ -4,6 +4,7 @@ import dev.tenure.Ref;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.codec.MalformedDataException;
+import dev.tenure.core.codec.Wtf8;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.Members;
@@ -45,6 +46,15 @@ public record Invocation(
 
   /** Precedes an invocation that must not write, and whose outcome is a {@code WatchedResult}. */
   private static final int WATCH_MARKER = 0x84;
+
+  /** A routing hint with more characters is no id. */
+  private static final int MAX_ID_LENGTH = 1_024;
+
+  /**
+   * Such a hint is omitted if it and the arguments exceed this, which is near the limit of a
+   * request. Otherwise it stays, since a node before version 9 compares it for an idempotency key.
+   */
+  private static final int MAX_HINTED_BYTES = 4_000_000;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -105,6 +115,10 @@ public record Invocation(
       MethodModel constructor, @Nullable Object[] arguments, byte[] encodedArguments) {
     String probableId =
         (String) Arrays.stream(arguments).filter(String.class::isInstance).findFirst().orElse("");
+    if (probableId.length() > MAX_ID_LENGTH
+        && Wtf8.encode(probableId).length + encodedArguments.length > MAX_HINTED_BYTES) {
+      probableId = "";
+    }
     ContextKey target =
         StoredNames.getContextKey(Ref.of(constructor.getDeclaringClass(), probableId));
     return new Invocation(

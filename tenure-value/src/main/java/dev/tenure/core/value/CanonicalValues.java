@@ -4,8 +4,10 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Rewrites encoded values so that equal ones have equal bytes, without the application's classes.
@@ -15,6 +17,7 @@ import java.util.List;
 public final class CanonicalValues {
   private static final int DEQUE_ID = StoredNames.getClassId(Deque.class);
   private static final int LIST_ID = StoredNames.getClassId(List.class);
+  private static final int SET_ID = StoredNames.getClassId(Set.class);
 
   /** The sets and maps that keep their order. */
   private enum KeptOrder {
@@ -26,6 +29,9 @@ public final class CanonicalValues {
   private final byte[] input;
   private final ByteReader reader;
   private final KeptOrder keptOrder;
+
+  /** Whether the next list becomes a set. */
+  private boolean convertsLists;
 
   private CanonicalValues(byte[] input, KeptOrder keptOrder) {
     this.input = input;
@@ -44,6 +50,23 @@ public final class CanonicalValues {
    */
   public static byte[] canonicalizeArguments(byte[] arguments) {
     return new CanonicalValues(arguments, KeptOrder.DECLARED).copyValues();
+  }
+
+  /** Returns whether {@code type} is a supertype of both, such as {@code Collection}. */
+  public static boolean admitsSetsAndLists(ValueType type) {
+    return type.rawClass().isAssignableFrom(Collection.class);
+  }
+
+  /** Like {@link #canonicalizeArguments}, as if each list were a set where its type admits that. */
+  public static byte[] canonicalizeListsAsSets(byte[] arguments, List<ValueType> types) {
+    CanonicalValues values = new CanonicalValues(arguments, KeptOrder.DECLARED);
+    ByteWriter output = new ByteWriter(arguments.length);
+    for (ValueType type : types) {
+      values.convertsLists = admitsSetsAndLists(type);
+      values.copyValue(output, 0);
+    }
+    values.convertsLists = false;
+    return output.writeRaw(values.copyValues()).toByteArray();
   }
 
   /** Like {@link #canonicalizeValues}, but keeps the order of each linked or sorted set or map. */
@@ -82,16 +105,17 @@ public final class CanonicalValues {
       }
       case Tag.CLASS_ID -> {
         int classId = reader.readInt();
-        output.writeByte(tag).writeInt(classId == DEQUE_ID ? LIST_ID : classId);
+        boolean isList = classId == DEQUE_ID || classId == LIST_ID;
+        output.writeByte(tag).writeInt(isList ? (convertsLists ? SET_ID : LIST_ID) : classId);
         copyValue(output, depth + 1);
       }
       case Tag.STRUCT, Tag.INPUT_STRUCT, Tag.COMPUTED_RECORD ->
           copyMembers(output.writeByte(Tag.STRUCT), depth);
       case Tag.LIST -> {
-        int count = reader.readCount();
-        output.writeByte(tag).writeVarInt(count);
-        for (int index = 0; index < count; index++) {
-          copyValue(output, depth + 1);
+        if (convertsLists) {
+          copyListAsSet(output, depth);
+        } else {
+          copyList(output, depth);
         }
       }
       case Tag.UNORDERED_SET, Tag.LINKED_SET, Tag.SORTED_SET ->
@@ -108,6 +132,24 @@ public final class CanonicalValues {
         output.writeRaw(input, start, length);
       }
     }
+  }
+
+  private void copyList(ByteWriter output, int depth) {
+    int count = reader.readCount();
+    output.writeByte(Tag.LIST).writeVarInt(count);
+    for (int index = 0; index < count; index++) {
+      copyValue(output, depth + 1);
+    }
+  }
+
+  private void copyListAsSet(ByteWriter output, int depth) {
+    convertsLists = false;
+    copyEntries(
+        output.writeByte(Tag.UNORDERED_SET),
+        /* valuesPerEntry= */ 1,
+        depth,
+        /* isOrdered= */ false);
+    convertsLists = true;
   }
 
   private void copyMembers(ByteWriter output, int depth) {

@@ -3,7 +3,6 @@ package dev.tenure.core.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tenure.core.request.SubmissionTime;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.codec.Wtf8;
@@ -17,6 +16,7 @@ import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.SubmissionTime;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.schema.CallFingerprint;
 import dev.tenure.core.schema.KeyFingerprints;
@@ -182,7 +182,11 @@ public final class ClientProtocol {
       if (shard < 0 || shard >= shards.size()) {
         Refusal refusal =
             RefusalCause.ABORTED.createRefusal(
-                "the request names shard " + shard + ", and this client knows " + shards.size() + " shards");
+                "the request names shard "
+                    + shard
+                    + ", and this client knows "
+                    + shards.size()
+                    + " shards");
         deferCompletion(() -> callback.accept(Completion.createRefusal(null, refusal)));
         return;
       }
@@ -211,7 +215,9 @@ public final class ClientProtocol {
     lookUpOutcome(id, scheduler.getNowNs(), callback);
   }
 
-  /** Looks up one of this client's {@link UnconnectedCalls}, which it submitted at {@code callNs}. */
+  /**
+   * Looks up one of this client's {@link UnconnectedCalls}, which it submitted at {@code callNs}.
+   */
   public void lookUpUnconnectedCall(
       RequestId id, long callNs, long submittedNs, Consumer<Completion> callback) {
     RequestId routed = routeId(id).withEpoch(SubmissionTime.create(0, 0, 0).encodeAsEpoch());

@@ -1,7 +1,7 @@
 package dev.tenure.core.client;
 
-import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.refusal.Refusal;
+import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.RequestId;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +73,8 @@ public record Completion(
   }
 
   /**
-   * Returns whether this commit lacks its result, which was too late. Only the result of a
-   * version query is empty otherwise.
+   * Returns whether this commit lacks its result, which was too late. Only the result of a version
+   * query is empty otherwise.
    */
   public boolean isResultMissing() {
     return status == Status.COMMITTED && body.length == 0;

@@ -2,10 +2,9 @@ package dev.tenure.core.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.tenure.core.unit.SystemContexts;
-import java.util.Objects;
 import dev.tenure.core.client.Completion.Status;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.core.value.StackTraces;
 import dev.tenure.core.watch.WatchedResult;
 import dev.tenure.core.watch.WatchedResult.Source;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -256,7 +256,10 @@ public final class WatchClient {
         // A run that was rejected before it used a context needs a session to learn of deployments.
         replaceSources(
             result.sources().isEmpty()
-                ? Set.of(new Source(Objects.requireNonNull(completion.id()).shard(), SystemContexts.APPLICATION))
+                ? Set.of(
+                    new Source(
+                        Objects.requireNonNull(completion.id()).shard(),
+                        SystemContexts.APPLICATION))
                 : new LinkedHashSet<>(result.sources()));
         boolean isChanged =
             reportOutcome(

@@ -86,8 +86,11 @@ public record Request(
   }
 
   public Request withEpoch(long epoch) {
-    return new Request(
-        kind, id.withEpoch(epoch), copy, acknowledgedBelow, timeoutMs, isExclusive, payload);
+    return withId(id.withEpoch(epoch));
+  }
+
+  public Request withId(RequestId newId) {
+    return new Request(kind, newId, copy, acknowledgedBelow, timeoutMs, isExclusive, payload);
   }
 
   /** A {@link TargetClassMark} is sent last, where a node before version 9 ignores it. */

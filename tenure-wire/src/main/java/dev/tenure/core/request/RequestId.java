@@ -6,6 +6,7 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.schema.KeyFingerprints;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -73,6 +74,10 @@ public record RequestId(
 
   public RequestId withEpoch(long newEpoch) {
     return new RequestId(shard, session, sequence, newEpoch, fingerprint);
+  }
+
+  public RequestId withAliasHashes(List<Long> hashes) {
+    return new RequestId(shard, session, sequence, epoch, fingerprint.withAliasHashes(hashes));
   }
 
   /** Parses the result of {@link #toString}. */
