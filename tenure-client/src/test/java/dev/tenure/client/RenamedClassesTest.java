@@ -32,7 +32,10 @@ class RenamedClassesTest {
 
     try (URLClassLoader loader = new URLClassLoader(new URL[] {location}, null)) {
       Class<?> invoiceClass = loader.loadClass(Invoice.class.getName());
-      assertThat(RenamedClasses.findClass(invoiceClass, "shop.Bill")).isSameAs(invoiceClass);
+      // A failure cannot print the class, since the jar lacks its enclosing one.
+      assertThat(invoiceClass.equals(RenamedClasses.findClass(invoiceClass, "shop.Bill")))
+          .as("the class is found by its stored name")
+          .isTrue();
     }
   }
 }

@@ -90,6 +90,24 @@ class KotlinClassesTest {
   }
 
   @Test
+  void constantWithADelegateIsReturnedOnlyIfItsOwnClassDeclaresIt() {
+    SubjectDriver driver =
+        createDriver(
+            FARES,
+            """
+            static final Fare SPRING = new PromotionalFare(new BaseFare(5));
+            Fare fare = SPRING;
+            public int getCents() { return fare.getCents(); }
+            public Fare getFare() { return fare; }
+            public Fare getFreeFare() { return FreeFare.INSTANCE; }
+            """);
+
+    assertThat(driver.commitCall("getCents")).isEqualTo("5");
+    assertThat(driver.describeRejection("getFreeFare")).isEmpty();
+    assertThat(driver.describeRejection("getFare")).contains("has a delegate");
+  }
+
+  @Test
   void objectExpressionThatCapturesAVariableRejectsItsEvent() {
     String source =
         SourceCompiler.wrapMembers(

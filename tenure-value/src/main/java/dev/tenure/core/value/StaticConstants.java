@@ -134,6 +134,11 @@ final class StaticConstants {
     return candidates.size() == 1 ? candidates.getFirst() : null;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only the constant itself has its synthetic fields.
+  boolean isOwnConstant(Object object) {
+    return ownConstants.stream().anyMatch(constant -> constant == object);
+  }
+
   /** Returns the constant of the class itself with the content of {@code copy}, else the copy. */
   Object resolveOwnConstant(Object copy) {
     for (Object constant : ownConstants) {

@@ -146,8 +146,7 @@ final class StructCodec extends ValueCodec {
     }
     boolean isComputed = !computedIndexes.isEmpty() && writer.purpose != ValueWriter.Purpose.RESULT;
     long objectId = findObjectId(value, writer);
-    // A constant is decoded as itself, with all its fields.
-    if (objectId >= 0 && !hiddenFields.isEmpty()) {
+    if (!hiddenFields.isEmpty() && !isDecodedAsConstant(value, objectId, writer)) {
       hiddenFields.requireDefaultValues(value);
     }
     boolean wasStoredState = writer.isStoredState;
@@ -169,6 +168,13 @@ final class StructCodec extends ValueCodec {
             probeResult,
             computedIndexes);
     writer.isStoredState = wasStoredState;
+  }
+
+  /** A client knows only the constants that a class declares itself. */
+  private boolean isDecodedAsConstant(Object value, long objectId, ValueWriter writer) {
+    return objectId < 0
+        && (writer.purpose != ValueWriter.Purpose.RESULT
+            || getConstants().isOwnConstant(ConstantAliases.resolveAlias(value)));
   }
 
   private long probeConstructor(Object value, ContextResolver resolver) {
