@@ -99,6 +99,14 @@ final class CompatibilityCheck {
               + successor.rootName()
               + ".");
     }
+    if (stored.kind() == StoredClass.Kind.ABSTRACT_CONTEXT) {
+      // It has no instances, and each subclass is checked with the members that it inherits.
+      stored.members().stream()
+          .filter(member -> member.status() == Status.DROPPED)
+          .filter(member -> successor.findMember(member.storedName()) != null)
+          .forEach(member -> reportUnfinishedDrop(member.displayName()));
+      return;
+    }
     for (StoredMember member : stored.members()) {
       StoredMember nextMember = successor.findMember(member.storedName());
       if (nextMember != null) {
