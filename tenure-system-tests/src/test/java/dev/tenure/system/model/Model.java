@@ -1,0 +1,109 @@
+package dev.tenure.system.model;
+
+import dev.tenure.system.model.VersionTraits.IndexedField;
+import dev.tenure.system.model.VersionTraits.RecordUse;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** All that a cluster stores, as plain Java objects. A backup is a copy of it. */
+final class Model {
+  record Timer(int number, int dueHour, String targetId, Map<String, Long> refund) {}
+
+  record Payment(String key, Map<String, Long> value) {}
+
+  enum MigrationState {
+    NOT_STARTED,
+    UNFINISHED,
+    FINISHED
+  }
+
+  /** The deployed versions, of which the last one runs. */
+  final List<VersionTraits> history = new ArrayList<>();
+
+  final NavigableMap<String, AccountModel> accounts = new TreeMap<>();
+  final NavigableMap<String, Integer> useCountsByCardId = new TreeMap<>();
+  final List<Timer> timers = new ArrayList<>();
+  final List<Payment> backlog = new ArrayList<>();
+
+  /** The timers of deleted targets. They never fire, and their cancellation returns any value. */
+  final List<Timer> endedTimers = new ArrayList<>();
+
+  /** The instances of a dropped class, which an interrupted deployment may have deleted. */
+  final Set<String> droppedIds = new TreeSet<>();
+
+  /** The indexes that may refuse look-ups and unique values until they are built. */
+  final Set<IndexedField> unbuiltIndexes = EnumSet.noneOf(IndexedField.class);
+
+  ShopModel shop = ShopModel.INITIAL;
+  MigrationState migrationState = MigrationState.NOT_STARTED;
+  int hour;
+  int timerCount;
+
+  /** A timer is rejected if its target's class is dropped, and the target is not deleted yet. */
+  long maxDeadLetterCount;
+
+  Model createCopy() {
+    Model copy = new Model();
+    copy.history.addAll(history);
+    accounts.forEach((id, account) -> copy.accounts.put(id, account.createCopy()));
+    copy.useCountsByCardId.putAll(useCountsByCardId);
+    copy.timers.addAll(timers);
+    copy.endedTimers.addAll(endedTimers);
+    copy.maxDeadLetterCount = maxDeadLetterCount;
+    copy.backlog.addAll(backlog);
+    copy.droppedIds.addAll(droppedIds);
+    copy.unbuiltIndexes.addAll(unbuiltIndexes);
+    copy.shop = shop;
+    copy.migrationState = migrationState;
+    copy.hour = hour;
+    copy.timerCount = timerCount;
+    return copy;
+  }
+
+  VersionTraits getTraits() {
+    return history.getLast();
+  }
+
+  AccountModel getAccount(String id) {
+    return Objects.requireNonNull(accounts.get(id), id);
+  }
+
+  List<String> findAccountIds(IndexedField field, Object value) {
+    return accounts.keySet().stream()
+        .filter(id -> value.equals(getAccount(id).getValue(field)))
+        .toList();
+  }
+
+  boolean isCardOwned(String cardId) {
+    return accounts.values().stream().anyMatch(account -> account.cardIds.contains(cardId));
+  }
+
+  void deleteAccount(String id) {
+    accounts.remove(id);
+    timers.stream().filter(timer -> timer.targetId().equals(id)).forEach(endedTimers::add);
+    timers.removeAll(endedTimers);
+  }
+
+  /** Fires the timers that are due by {@code newHour}, and returns their count. */
+  int advanceClock(int newHour) {
+    hour = newHour;
+    maxDeadLetterCount +=
+        endedTimers.stream()
+            .filter(timer -> timer.dueHour() <= hour && droppedIds.contains(timer.targetId()))
+            .count();
+    endedTimers.removeIf(timer -> timer.dueHour() <= hour);
+    List<Timer> dueTimers = timers.stream().filter(timer -> timer.dueHour() <= hour).toList();
+    RecordLayout layout = getTraits().getLayout(RecordUse.REFUND);
+    dueTimers.forEach(
+        timer -> getAccount(timer.targetId()).refunds.add(layout.describeValue(timer.refund())));
+    timers.removeAll(dueTimers);
+    return dueTimers.size();
+  }
+}

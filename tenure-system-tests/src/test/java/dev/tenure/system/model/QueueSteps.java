@@ -1,0 +1,83 @@
+package dev.tenure.system.model;
+
+import dev.tenure.client.Subscription;
+import dev.tenure.core.execution.DeadLetter;
+import dev.tenure.system.model.VersionTraits.RecordUse;
+import dev.tenure.testkit.history.Violation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Fires timers and consumes messages, which earlier versions may have stored. */
+final class QueueSteps {
+  private static final String SUBSCRIPTION_NAME = "model";
+
+  private final SeedRun run;
+
+  QueueSteps(SeedRun run) {
+    this.run = run;
+  }
+
+  void createSubscription() {
+    run.getClient().getSubscriptions().createSubscription("payments", SUBSCRIPTION_NAME);
+  }
+
+  void advanceClock(int hourCount) {
+    run.log("advance the clock by " + hourCount + " h");
+    run.cluster.advanceClock(Duration.ofHours(hourCount));
+    run.cluster.runUntilSettled();
+    run.addCount("timer.fired", run.model.advanceClock(run.model.hour + hourCount));
+  }
+
+  void fireAllTimers() {
+    run.model.timers.stream()
+        .mapToInt(Model.Timer::dueHour)
+        .max()
+        .ifPresent(dueHour -> advanceClock(dueHour - run.model.hour));
+  }
+
+  void auditDeadLetters() {
+    List<DeadLetter> letters = run.cluster.listDeadLetters();
+    if (letters.size() > run.model.maxDeadLetterCount) {
+      throw new Violation(
+          "model", "expected at most " + run.model.maxDeadLetterCount + " dead letters", letters);
+    }
+  }
+
+  /** Requires the model's backlog, in order for each key. A message may arrive again. */
+  void consumeMessages() {
+    run.log("consume " + run.model.backlog);
+    Set<String> messageIds = new HashSet<>();
+    Map<String, List<String>> actual = new TreeMap<>();
+    try (Subscription _ =
+        run.getRunningVersion()
+            .client()
+            .subscribe(
+                run.getClient(),
+                SUBSCRIPTION_NAME,
+                (message, text) -> {
+                  if (messageIds.add(message.getId())) {
+                    actual.computeIfAbsent(message.getKey(), _ -> new ArrayList<>()).add(text);
+                  }
+                })) {
+      run.cluster.runUntil(
+          () -> messageIds.size() >= run.model.backlog.size(), "the backlog is delivered");
+      run.cluster.runFor(Duration.ofMillis(50));
+    }
+    run.cluster.runUntilSettled();
+    RecordLayout layout = run.model.getTraits().getLayout(RecordUse.PAYMENT);
+    Map<String, List<String>> expected = new TreeMap<>();
+    for (Model.Payment payment : run.model.backlog) {
+      expected
+          .computeIfAbsent(payment.key(), _ -> new ArrayList<>())
+          .add(layout.describeValue(payment.value()));
+    }
+    SeedRun.requireEqual("the backlog", actual, expected);
+    run.addCount("message.delivered", messageIds.size());
+    run.model.backlog.clear();
+  }
+}
