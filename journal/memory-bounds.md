@@ -19,6 +19,8 @@ H is the heap, L the storage limit, and \* divides by the loops.
 | application, migrations, tokens | none | replicas | L, and L/8 for each step beyond it |
 | outcomes | L/4 beyond L | | the same |
 | commit history | 8,192 summaries | replicas | L/16 |
+| retained buffers of grants, decisions and history | 384 KiB | replicas | L/10 |
+| recent write times | 1 MiB | shards | 1/4 of a replica's part of L, and at least 64 KiB |
 | queued requests | H/12 | | the same |
 | small events until their commit | 1,792 of 32 KiB | shards | H/8\* |
 | large events, with unread replies | H/8 | | the same |
@@ -44,9 +46,7 @@ H is the heap, L the storage limit, and \* divides by the loops.
 
 | what | at most |
 | --- | --- |
-| recent write times of a leader | 1 MiB |
 | retained buffers of a leader: batch, undo chunks, write counts | 450 KiB |
-| retained buffers of a replica's grants and decisions | 256 KiB |
 | chunks of a snapshot in transfer | 256 KiB for each follower |
 
 **The shares add up to more than the heap,** and my guess that they are never all used at once was wrong. With every bound above in place, `MixedLoadIT` ended a node of 160 MiB in three of three runs. One heap dump had:

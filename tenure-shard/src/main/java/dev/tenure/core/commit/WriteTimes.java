@@ -28,6 +28,9 @@ final class WriteTimes {
   /** Fills a {@link TimeTable} of 512 KiB. */
   private static final int GENERATION_ENTRY_COUNT = 24_576;
 
+  /** A replica with less of the storage limit than this for each entry has fewer entries. */
+  private static final int STORAGE_BYTES_PER_ENTRY = 256;
+
   private static final int BUCKET_BITS = 10;
   private static final int BUCKET_MASK = (1 << BUCKET_BITS) - 1;
 
@@ -38,6 +41,7 @@ final class WriteTimes {
   private static final byte[] ANY_UNIT = {};
 
   private final ShardLog log;
+  private final long generationEntryCount;
   private final ClaimCursor claim = new ClaimCursor();
 
   // Two generations of recent writes. A collision of hashes only raises a bound.
@@ -57,6 +61,11 @@ final class WriteTimes {
 
   WriteTimes(ShardLog log) {
     this.log = log;
+    generationEntryCount =
+        Math.clamp(
+            log.getStore().getMeter().getLimitBytesPerReplica() / STORAGE_BYTES_PER_ENTRY,
+            BUCKET_MASK,
+            GENERATION_ENTRY_COUNT);
     latestUs = readLatestTimeUs(log);
     Arrays.fill(floorsUs, latestUs);
     Arrays.fill(ceilingsUs, latestUs);
@@ -177,7 +186,7 @@ final class WriteTimes {
   }
 
   private void putTime(long unitHash, long timeUs) {
-    if (youngTimes.getSize() == GENERATION_ENTRY_COUNT || timeUs - youngSinceUs > MAX_AGE_US) {
+    if (youngTimes.getSize() >= generationEntryCount || timeUs - youngSinceUs > MAX_AGE_US) {
       oldTimes.visitEntries((hash, oldTimeUs) -> raiseBucketTime(floorsUs, hash, oldTimeUs));
       TimeTable emptiedTimes = oldTimes;
       emptiedTimes.clear();

@@ -2,6 +2,7 @@ package dev.tenure.core.store;
 
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.unit.SystemContexts;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,10 @@ final class ProtocolRecords {
   private final RecordLog commitHistory;
   private long lastSequence;
 
-  ProtocolRecords(StoreLayout layout) {
-    prepares = new RecordLog(SystemContexts.PREPARES, layout.minCompactionBytes());
-    decisions = new RecordLog(SystemContexts.DECISIONS, layout.minCompactionBytes());
-    commitHistory = new RecordLog(SystemContexts.COMMIT_HISTORY, layout.minCompactionBytes());
+  ProtocolRecords(IntSupplier compactionFloor) {
+    prepares = new RecordLog(SystemContexts.PREPARES, compactionFloor);
+    decisions = new RecordLog(SystemContexts.DECISIONS, compactionFloor);
+    commitHistory = new RecordLog(SystemContexts.COMMIT_HISTORY, compactionFloor);
   }
 
   /** Returns the log of {@code context}, or null if its units are in the table. */

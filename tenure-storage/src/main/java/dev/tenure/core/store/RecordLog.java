@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,11 @@ final class RecordLog {
   /** Whether the store's table lists {@link #context}. */
   boolean hasRow;
 
-  private final int minCompactionBytes;
+  private final IntSupplier compactionFloor;
+
+  /** The {@link #compactionFloor} at the last compaction. */
+  private int minCompactionBytes;
+
   private final Map<Long, byte[]> largeValuesBySequence = new HashMap<>();
   private long largeValueBytes;
   private byte[] buffer = {};
@@ -64,10 +69,10 @@ final class RecordLog {
   /** The live units, until the next write of a value. */
   private @Nullable NavigableMap<byte[], Unit> sortedUnits;
 
-  RecordLog(ContextKey context, int minCompactionBytes) {
+  /** {@code compactionFloor} returns the size below which the log is not compacted. */
+  RecordLog(ContextKey context, IntSupplier compactionFloor) {
     this.context = context;
-    this.minCompactionBytes = minCompactionBytes;
-    this.compactionBytes = minCompactionBytes;
+    this.compactionFloor = compactionFloor;
   }
 
   /** Stores {@code unit}, or removes it if it is absent. */
@@ -220,6 +225,7 @@ final class RecordLog {
     bufferEnd -= record - targetEnd;
     // A log that drains may get no further writes, and so keeps the least dead records.
     boolean isDraining = compactedCount < previousCount - previousCount / 4;
+    minCompactionBytes = compactionFloor.getAsInt();
     compactionBytes =
         Math.clamp(isDraining ? 0 : 4L * targetEnd, minCompactionBytes, 4 * minCompactionBytes);
     compactedSequence = lastSequence;

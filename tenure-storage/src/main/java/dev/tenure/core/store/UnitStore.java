@@ -53,7 +53,7 @@ public final class UnitStore implements UnitReader {
     this.layout = layout;
     this.table = new RowTable(layout, 0, /* hasAttributes= */ false);
     this.sharedTable = new SharedTable(table);
-    this.records = new ProtocolRecords(layout);
+    this.records = new ProtocolRecords(this::computeCompactionFloor);
     this.outcomes = new OutcomeUnits(table);
     meter.addReplicas(1);
   }
@@ -382,7 +382,7 @@ public final class UnitStore implements UnitReader {
   void clear() {
     table = new RowTable(layout, table.getVersion() + 1, /* hasAttributes= */ false);
     sharedTable.replaceRows(table);
-    records = new ProtocolRecords(layout);
+    records = new ProtocolRecords(this::computeCompactionFloor);
     outcomes = new OutcomeUnits(table);
     holderCounts.clear();
     holderBytes = 0;
@@ -414,6 +414,11 @@ public final class UnitStore implements UnitReader {
   private void addRecordRow(RecordLog log, WriteReader write) {
     log.hasRow = true;
     table.findOrAddRow(write);
+  }
+
+  /** Each of the three record logs retains twice this, which the meter does not count. */
+  private int computeCompactionFloor() {
+    return (int) Math.min(layout.minCompactionBytes(), meter.getLimitBytesPerReplica() / 64);
   }
 
   private void updateMeter() {

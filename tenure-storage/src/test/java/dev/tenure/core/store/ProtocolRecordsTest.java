@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.tenure.core.codec.ByteReader;
+import dev.tenure.core.environment.ProcessResources;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.RequestId;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +80,21 @@ class ProtocolRecordsTest extends ReplicatedStoreFixture {
       long unitBytes = replica.getStore().countProtocolBytes();
       assertThat(replica.getStore().getHeapBytes()).isBetween(unitBytes, 3 * unitBytes);
     }
+  }
+
+  @Test
+  void replicasOfANodeShareTheMemoryForRemovedRecords() {
+    StorageMeter meter = new StorageMeter(new ProcessResources(1), 64 << 20, () -> {});
+    List<UnitStore> stores =
+        Stream.generate(() -> new UnitStore(meter, StoreLayout.DEFAULT)).limit(300).toList();
+    for (int index = 0; index < 200; index++) {
+      for (UnitStore store : stores) {
+        store.putValue(SystemContexts.PREPARES, createKey(index), new byte[200]);
+        store.putValue(SystemContexts.PREPARES, createKey(index), null);
+      }
+    }
+
+    assertThat(stores.stream().mapToLong(UnitStore::getMaxGrantBytes).sum()).isLessThan(2 << 20);
   }
 
   @ParameterizedTest
