@@ -7,8 +7,13 @@ import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.client.ClientProtocol;
+import dev.tenure.core.client.Completion;
+import dev.tenure.core.client.Submission;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.unit.SystemContexts;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
@@ -55,6 +60,19 @@ class UnsentKeyedCallTest {
           restartNodes(cluster);
         };
     assertAnotherClientResolvesTheCall(cluster, afterDisconnection, () -> {});
+  }
+
+  @Test
+  @ExpectedFailure(message = "does not keep outcomes as old as this request")
+  void anotherClientResolvesTheCallOfAClientThatNeverConnected(SimulatedCluster cluster) {
+    cluster.runFor(Duration.ofMinutes(10));
+    Completion unknown =
+        ClientProtocol.createUnconnectedCompletion(
+            new Submission(SystemContexts.APPLICATION, new byte[1], false, "key"),
+            RefusalCause.SILENT_SHARD.createRefusal("no seed has answered"));
+
+    assertThat(cluster.await(cluster.getClient().lookUpOutcome(String.valueOf(unknown.id()))))
+        .isInstanceOf(Outcome.Refused.class);
   }
 
   private static void restartNodes(SimulatedCluster cluster) {

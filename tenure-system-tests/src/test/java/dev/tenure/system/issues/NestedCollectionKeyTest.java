@@ -1,0 +1,43 @@
+package dev.tenure.system.issues;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tenure.Context;
+import dev.tenure.Id;
+import dev.tenure.Ref;
+import dev.tenure.client.TenureClient;
+import dev.tenure.testkit.TenureTest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A keyed call is repeated with a set in place of a list inside an argument. */
+@TenureTest(NestedCollectionKeyTest.class)
+class NestedCollectionKeyTest {
+  public record Order(Collection<String> items) {}
+
+  @Context
+  public static class Shop {
+    @Id final String id;
+    private int itemCount;
+
+    public Shop(String id) {
+      this.id = id;
+    }
+
+    public int addOrder(Order order) {
+      return itemCount += order.items().size();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(message = "idempotency key mismatch")
+  void repetitionGetsTheOutcome(TenureClient client) {
+    Ref<Shop> shop = client.create(Shop::new, "shop");
+    TenureClient keyed = client.withIdempotencyKey("key");
+    keyed.call(shop, Shop::addOrder, new Order(List.of("a")));
+
+    assertThat(keyed.call(shop, Shop::addOrder, new Order(Set.of("a")))).isEqualTo(1);
+  }
+}
