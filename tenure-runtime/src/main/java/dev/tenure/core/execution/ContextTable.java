@@ -41,6 +41,7 @@ final class ContextTable implements ContextResolver, AutoCloseable {
   private @Nullable IndexChanges indexChanges;
   private boolean isFlushing;
   private boolean isFlushingFinalValues;
+  private boolean isResolvingCall;
 
   private @Nullable PendingReferences pendingReferences;
 
@@ -82,6 +83,11 @@ final class ContextTable implements ContextResolver, AutoCloseable {
     return instances;
   }
 
+  /** While a call's target and arguments are resolved, an instance of a dropped class is absent. */
+  void setResolvingCall(boolean isResolvingCall) {
+    this.isResolvingCall = isResolvingCall;
+  }
+
   /** Makes the context {@code key} the event's target. */
   void enterTarget(ContextKey key) {
     target = getInstance(key);
@@ -105,6 +111,9 @@ final class ContextTable implements ContextResolver, AutoCloseable {
       ContextClass contextClass = catalog.getContextClass(key.getClassId());
       if (contextClass.isPolymorphic) {
         ContextUnits units = openExistingContext(key);
+        if (isResolvingCall && catalog.isDroppedInstance(units)) {
+          throw catalog.createNotFoundException(key);
+        }
         int classId = units.peekHeader().classId();
         instance = new ContextInstance(this, catalog.getConcreteClass(classId, key), key);
         instance.setUnits(units);

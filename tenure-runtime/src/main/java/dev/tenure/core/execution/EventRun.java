@@ -228,6 +228,7 @@ final class EventRun implements RunHandler {
   private byte[] runApplicationEvent(Invocation event) throws Throwable {
     outbox.setSender(event);
     catalog.reportInitializerRules();
+    table.setResolvingCall(true);
     MethodModel method = catalog.getMethods().findMethod(event, !table.isClientInput(), table);
     Object target = null;
     if (!method.isConstructor()) {
@@ -254,6 +255,7 @@ final class EventRun implements RunHandler {
             event.arguments(), isFollowUp() ? new FollowUpResolver(table) : table);
     // The target and every context among the arguments must exist.
     table.openInstances();
+    table.setResolvingCall(false);
     enteredMethod = method;
     Object returned = method.invoke(target, arguments);
     if (method.isConstructor()) {

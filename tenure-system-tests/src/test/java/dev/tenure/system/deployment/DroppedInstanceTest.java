@@ -1,7 +1,9 @@
 package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tenure.ContextNotFoundException;
 import dev.tenure.client.Outcome;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ class DroppedInstanceTest {
         @Id final String id;
         public User(String id) { this.id = id; }
         public void remind() {}
+        public void greet(User first, User second) {}
       }
       """;
   private static final String MEMBERS =
@@ -82,6 +85,24 @@ class DroppedInstanceTest {
     version.deploy(cluster, "Account.captain", "Account.users");
     assertThat(createUser()).isInstanceOf(Outcome.Committed.class);
     cluster.checkInvariants();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Ref.of(User.class, \"guest\"), User::remind",
+        "Ref.of(User.class, \"user\"), User::greet, null, TenureClient.asContext(Ref.of(User.class, \"guest\"))"
+      })
+  void callThatNamesAHeldInstanceFindsNoContext(String arguments) {
+    dropGuest("");
+
+    Outcome<?> outcome =
+        (Outcome<?>)
+            cluster.await(
+                (CompletableFuture<?>)
+                    version.evaluate(cluster, "client.submit(" + arguments + ")"));
+
+    assertThatThrownBy(outcome::getOrThrow).isInstanceOf(ContextNotFoundException.class);
   }
 
   private void dropGuest(String remainingDeclaration) {
