@@ -5,6 +5,7 @@ import dev.tenure.client.Message;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.Subscription;
 import dev.tenure.client.TenureClient;
+import dev.tenure.client.WatchListener;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ public interface ApplicationClient {
   Stream<? extends Ref<?>> listAccounts(TenureClient client);
 
   Stream<? extends Ref<?>> listUnownedCards(TenureClient client);
+
+  /** Watches the description of the account {@code id} for as long as the cluster runs. */
+  void watchAccount(TenureClient client, String id, WatchListener<String> listener);
 
   /** Passes each payment with its text to {@code handler}. */
   Subscription subscribe(TenureClient client, String name, BiConsumer<Message<?>, String> handler);

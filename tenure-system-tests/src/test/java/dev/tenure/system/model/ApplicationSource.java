@@ -35,8 +35,10 @@ final class ApplicationSource {
       @Context abstract class Party implements Billable {
         @Id final String id;
         final List<String> refunds = new ArrayList<>();
+        boolean isFrozen;
         ${superclassMembers}
         Party(String id) { this.id = id; }
+        void requireUnfrozen() { if (isFrozen) { throw new IllegalStateException("frozen"); } }
       }
 
       // Few public methods, since the check of a deployment is quadratic in their count.
@@ -46,7 +48,6 @@ final class ApplicationSource {
         ${couponsModifier} List<String> coupons = new ArrayList<>();
         final Map<String, Card> cards = new HashMap<>();
         int feeCount;
-        boolean isFrozen;
         Limit limit;
         Timer timer;
 
@@ -55,10 +56,7 @@ final class ApplicationSource {
           this.${email} = email.isEmpty() ? null : email;
           this.code = (${codeType}) code;
         }
-        public void addFee() {
-          if (isFrozen) { throw new IllegalStateException("frozen"); }
-          feeCount++;
-        }
+        public void addFee() { requireUnfrozen(); feeCount++; }
         public String read(String kind, String text, long number) {
           return "" + switch (kind) {
             case "GET_FEE_COUNT" -> feeCount;
@@ -66,10 +64,13 @@ final class ApplicationSource {
             case "FIND_CARD" -> Tenure.findContext(Card.class, text).isPresent();
             case "FIND_BY_EMAIL" -> findIds("${email}", text);
             case "FIND_BY_CODE" -> findIds("code", number);
-            default -> getKind() + " " + ${email} + " " + code + " " + ${note} + " " + ${bonus} + " " + feeCount + " " + coupons
-                + " " + (limit == null ? null : limit.describe()) + " " + new TreeSet<>(cards.keySet())
-                + " " + refunds.stream().sorted().toList();
+            default -> describe();
           };
+        }
+        public String describe() {
+          return getKind() + " " + ${email} + " " + code + " " + ${note} + " " + ${bonus} + " " + feeCount + " " + coupons
+              + " " + (limit == null ? null : limit.describe()) + " " + new TreeSet<>(cards.keySet())
+              + " " + refunds.stream().sorted().toList();
         }
         public String write(String kind, String text, long number) {
           switch (kind) {
@@ -103,6 +104,7 @@ final class ApplicationSource {
       }
 
       ${premiumClass}
+      ${branchClass}
 
       @Context class Card {
         @Id final String id;
@@ -176,6 +178,7 @@ final class ApplicationSource {
           return switch (kind) {
             case "CREATE_ACCOUNT" -> client.submitCreate(${Account}::new, id, text, number);
             ${premiumCase}
+            ${branchCases}
             case "CREATE_CARD" -> client.submitCreate(Card::new, text);
             case "DELETE_CARD" -> client.submit(card, Card::delete);
             case "ATTACH_CARD", "USE_CARD" ->
@@ -198,6 +201,9 @@ final class ApplicationSource {
         }
         public Stream<? extends Ref<?>> listAccounts(TenureClient client) { return client.listContexts(${Account}.class); }
         public Stream<? extends Ref<?>> listUnownedCards(TenureClient client) { return client.listUnownedContexts(Card.class); }
+        public void watchAccount(TenureClient client, String id, WatchListener<String> listener) {
+          client.watch(Ref.of(${Account}.class, id), ${Account}::describe, listener);
+        }
         public Subscription subscribe(TenureClient client, String name, BiConsumer<Message<?>, String> handler) {
           return client.subscribe("payments", name, Payment.class, message -> handler.accept(message, message.getValue().describe()));
         }
@@ -210,6 +216,26 @@ final class ApplicationSource {
         public Premium(String id, String email, long code) { super(id, email, code); }
         @Override String getKind() { return "premium"; }
       }
+      """;
+
+  private static final String BRANCH_CLASS =
+      """
+      @Context class Branch {
+        @Id final String id;
+        ${Account} manager;
+        public Branch(String id) { this.id = id; }
+        public String assignManager(String accountId) {
+          ${Account} account = Tenure.findContext(${Account}.class, accountId).orElse(null);
+          manager = account;
+          return account == null ? "" : accountId;
+        }
+      }
+      """;
+
+  private static final String BRANCH_CASES =
+      """
+      case "CREATE_BRANCH" -> client.submitCreate(Branch::new, "branch");
+      case "ASSIGN_MANAGER" -> client.submit(Ref.of(Branch.class, "branch"), Branch::assignManager, id);
       """;
 
   private final VersionTraits traits;
@@ -229,6 +255,8 @@ final class ApplicationSource {
 
   private void defineClasses() {
     variables.put("Account", traits.getAccountClassName());
+    defineByFlag("branchClass", Flag.BRANCH_CLASS, BRANCH_CLASS, "");
+    defineByFlag("branchCases", Flag.BRANCH_CLASS, BRANCH_CASES, "");
     defineByFlag("classAnnotation", Flag.RENAMED_CLASS, "@StoredAs(\"app.Account\")", "");
     variables.put(
         "premiumClass",
@@ -272,7 +300,7 @@ final class ApplicationSource {
         formatIndex(IndexedField.EMAIL) + formatStoredName("email") + " String ${email};";
     String runJob =
         formatStoredName("runJob")
-            + " public void ${runJob}(Job job) { refunds.add(job.describe()); }";
+            + " public void ${runJob}(Job job) { requireUnfrozen(); refunds.add(job.describe()); }";
     String chargeFee = " void chargeFee() { addFee(); }";
     MethodOwner owner = traits.migrationOwner();
     variables.put(

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tenure.testkit.scenario.SeedReport;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -15,8 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
  * other seeds.
  */
 class ChangingClassesModelTest {
-  private static final long FIRST_SEED = 800;
-  private static final long LAST_SEED = 829;
+  private static final long FIRST_SEED = 2_000;
+  private static final int BATCH_SIZE = 10;
+  private static final int MIN_SEED_COUNT = 30;
+  private static final int MAX_SEED_COUNT = 200;
 
   private static final List<String> MECHANISMS =
       List.of(
@@ -50,7 +56,13 @@ class ChangingClassesModelTest {
           "timer.fired",
           "message.delivered",
           "restore",
-          "recovery",
+          "recovery.of_one_shard",
+          "recovery.of_all_shards",
+          "finalization",
+          "watch",
+          "timer.retried",
+          "event.race",
+          "event.repeated",
           "fault",
           "counter.overflow",
           "cluster.event.stale_plans",
@@ -64,22 +76,34 @@ class ChangingClassesModelTest {
     catalog = new VersionCatalog(directory);
   }
 
+  /** A change of the protocol changes each execution, so a rare mechanism may need more seeds. */
   @Test
-  void everyAnswerAgreesWithTheModel() {
-    Long selectedSeed = Long.getLong("model.firstSeed");
-    long firstSeed = selectedSeed == null ? FIRST_SEED : selectedSeed;
-    long lastSeed = Long.getLong("model.lastSeed", selectedSeed == null ? LAST_SEED : firstSeed);
+  @DisabledIfSystemProperty(named = "model.firstSeed", matches = ".+")
+  void everyMechanismAgreesWithTheModel() {
+    Set<String> missingMechanisms = new TreeSet<>(MECHANISMS);
+    for (int count = 0;
+        count < (missingMechanisms.isEmpty() ? MIN_SEED_COUNT : MAX_SEED_COUNT);
+        count += BATCH_SIZE) {
+      long firstSeed = FIRST_SEED + count;
+      SeedReport report =
+          ModelScenario.runSeeds(catalog, firstSeed, firstSeed + BATCH_SIZE - 1)
+              .requireNoFailures();
+      missingMechanisms.removeIf(name -> report.counters().getOrDefault(name, 0L) > 0);
+    }
+
+    assertThat(missingMechanisms).isEmpty();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "model.firstSeed", matches = ".+")
+  void selectedSeedsAgreeWithTheModel() {
+    long firstSeed = Long.parseLong(System.getProperty("model.firstSeed"));
+    long lastSeed = Long.parseLong(System.getProperty("model.lastSeed", String.valueOf(firstSeed)));
     assertThat(lastSeed).as("model.lastSeed").isGreaterThanOrEqualTo(firstSeed);
 
-    SeedReport report = ModelScenario.runSeeds(catalog, firstSeed, lastSeed).requireNoFailures();
+    ModelScenario.runSeeds(catalog, firstSeed, lastSeed).requireNoFailures();
 
     System.out.printf("The seeds from %d to %d agree with the model.%n", firstSeed, lastSeed);
-    if (selectedSeed == null) {
-      assertThat(MECHANISMS)
-          .filteredOn(name -> report.counters().getOrDefault(name, 0L) == 0)
-          .as("the mechanisms that have not occurred")
-          .isEmpty();
-    }
   }
 
   @Test

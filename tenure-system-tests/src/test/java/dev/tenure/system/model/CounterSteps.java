@@ -28,13 +28,13 @@ final class CounterSteps {
   }
 
   void createShop() {
-    callShop("CREATE_SHOP", BUYER_COUNT);
+    run.callApplication("CREATE_SHOP", BUYER_COUNT);
   }
 
   void runOrders() {
     if (!run.drawChance(4)) {
       long stock = drawStock();
-      callShop("SET_STOCK", stock);
+      run.callApplication("SET_STOCK", stock);
       run.model.shop = run.model.shop.withStock(stock);
     }
     runConcurrentOrders();
@@ -68,7 +68,8 @@ final class CounterSteps {
   }
 
   void auditShop() {
-    SeedRun.requireEqual("the shop", callShop("DESCRIBE_SHOP", 0), run.model.shop.describeState());
+    SeedRun.requireEqual(
+        "the shop", run.callApplication("DESCRIBE_SHOP", 0), run.model.shop.describeState());
   }
 
   private long drawStock() {
@@ -129,12 +130,5 @@ final class CounterSteps {
 
   private boolean isStockLong() {
     return run.model.getTraits().hasFlag(Flag.LONG_STOCK);
-  }
-
-  private String callShop(String kind, long number) {
-    Outcome<?> outcome =
-        run.awaitOutcome(
-            run.getRunningVersion().client().submitEvent(run.getClient(), kind, "", "", number));
-    return String.valueOf(outcome.getOrThrow());
   }
 }

@@ -1,6 +1,7 @@
 package dev.tenure.system.model;
 
 import dev.tenure.core.deployment.Confirmations;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.system.model.VersionTraits.Flag;
 import dev.tenure.system.model.VersionTraits.IndexKind;
 import dev.tenure.system.model.VersionTraits.IndexedField;
@@ -10,6 +11,7 @@ import dev.tenure.testkit.history.Violation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The effect of an accepted deployment on a {@link Model}. Only a confirmation changes stored
@@ -24,12 +26,14 @@ final class DeploymentModel {
     return next.keepsStateOf(running) && model.history.stream().allMatch(running::keepsStateOf);
   }
 
-  static void applyDeployment(Model model, VersionTraits next, Confirmations confirmations) {
+  static void applyDeployment(
+      Model model, VersionTraits next, Confirmations confirmations, int activeVersion) {
     VersionTraits running = model.getTraits();
     if (next.narrowsFieldOf(running)) {
       throw new Violation("model", "a deployment has narrowed a field");
     }
-    model.timers.forEach(timer -> requireSameMeaning(next, RecordUse.REFUND, timer.refund()));
+    Stream.concat(model.timers.stream(), model.deadLetters.stream())
+        .forEach(timer -> requireSameMeaning(next, RecordUse.REFUND, timer.refund()));
     model.backlog.forEach(payment -> requireSameMeaning(next, RecordUse.PAYMENT, payment.value()));
     confirmations.droppedNames().forEach(name -> dropState(model, name));
     List<String> reusedNames =
@@ -47,11 +51,23 @@ final class DeploymentModel {
     for (IndexedField field : IndexedField.values()) {
       if (next.getIndex(field) == IndexKind.NONE) {
         model.unbuiltIndexes.remove(field);
-      } else if (running.getIndex(field) == IndexKind.NONE || hasReturnedClass) {
+      } else if (running.getIndex(field) == IndexKind.NONE
+          || hasReturnedClass
+          || (activeVersion < ClusterVersion.VERSION_9
+              && needsVerification(running, next, field))) {
         model.unbuiltIndexes.add(field);
       }
     }
     model.history.add(next);
+  }
+
+  /** Before version 9, an index that needs a verification is built again. */
+  private static boolean needsVerification(
+      VersionTraits running, VersionTraits next, IndexedField field) {
+    return next.getIndex(field).compareTo(running.getIndex(field)) > 0
+        || (running.subclass() == Subclass.CONCRETE && next.subclass() != Subclass.CONCRETE)
+        || (field == IndexedField.EMAIL
+            && next.hasFlag(Flag.EMAIL_IN_SUPERCLASS) != running.hasFlag(Flag.EMAIL_IN_SUPERCLASS));
   }
 
   /** Converts a name that a refusal has printed. */
@@ -85,6 +101,7 @@ final class DeploymentModel {
       if (storedName.equals("Premium") && account.isPremium) {
         model.deleteAccount(id);
         model.droppedIds.add(id);
+        model.isPurging = true;
       } else if (storedName.equals("Account.note")) {
         account.note = null;
       } else if (storedName.equals("Account.bonus")) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -109,6 +110,7 @@ final class DeploymentSteps {
     }
     if (droppedNames.stream().anyMatch(name -> name.startsWith("Refund") || name.contains("Job"))) {
       queues.fireAllTimers();
+      queues.resolveDeadLetters(/* isRetried= */ false);
     }
   }
 
@@ -121,9 +123,15 @@ final class DeploymentSteps {
         createDeployer(maxCommandCount)
             .deployBundle(run.getVersion(next).bundle(), confirmations)
             .handle((_, failure) -> failure == null ? null : failure.getCause());
-    if (next.hasFlag(Flag.LONG_STOCK) == previous.hasFlag(Flag.LONG_STOCK) && run.drawChance(8)) {
+    if (next.hasFlag(Flag.LONG_STOCK) == previous.hasFlag(Flag.LONG_STOCK)
+        && !run.hasFault
+        && run.drawChance(8)) {
       counters.runConcurrentOrders();
     }
+    ConcurrentEvents race =
+        confirmations.droppedNames().isEmpty() && !run.hasFault && run.drawChance(3)
+            ? new ConcurrentEvents(run)
+            : null;
     Throwable failure = run.cluster.await(command);
     run.log("the deployment has ended with " + failure);
     String digest = run.cluster.await(createDeployer(Integer.MAX_VALUE).fetchVersion()).digest();
@@ -134,10 +142,19 @@ final class DeploymentSteps {
     SeedRun.requireEqual("the running version", digest, getDigest(hasSwitched ? next : previous));
     if (hasSwitched) {
       recordChanges(next, confirmations);
-      DeploymentModel.applyDeployment(run.model, next, confirmations);
+    }
+    Consumer<Model> change =
+        hasSwitched
+            ? model ->
+                DeploymentModel.applyDeployment(model, next, confirmations, run.activeVersion)
+            : _ -> {};
+    if (race == null) {
+      change.accept(run.model);
+    } else {
+      race.applyWith(change);
     }
     if (failure == null) {
-      run.model.droppedIds.clear();
+      run.model.finishPurge();
       indexes.updateIndexesBesideEvents();
     } else if (isInterrupted) {
       run.recordMechanism(

@@ -22,6 +22,7 @@ record Event(Kind kind, String id, String text, long number) {
     DELETE_CARD,
     ATTACH_CARD,
     USE_CARD,
+    ASSIGN_MANAGER,
     DESCRIBE,
     GET_FEE_COUNT,
     SET_FROZEN,

@@ -1,5 +1,6 @@
 package dev.tenure.system.model;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.system.model.VersionTraits.Flag;
 import dev.tenure.system.model.VersionTraits.IndexKind;
 import dev.tenure.system.model.VersionTraits.IndexedField;
@@ -37,6 +38,7 @@ final class EventModel {
       case CREATE_CARD ->
           model.useCountsByCardId.putIfAbsent(event.text(), 0) == null ? "" : DUPLICATE;
       case DELETE_CARD -> run.deleteCard();
+      case ASSIGN_MANAGER -> run.assignManager();
       default ->
           model.accounts.containsKey(event.id())
               ? run.callAccount(event.kind(), model.getAccount(event.id()))
@@ -44,8 +46,14 @@ final class EventModel {
     };
   }
 
-  /** Returns whether {@code event} looks up in the index of {@code field}, or checks uniqueness. */
-  static boolean needsIndex(Event event, IndexedField field, VersionTraits traits) {
+  /** Returns whether {@code event} needs an index that may be incomplete, and has its refusal. */
+  static boolean mayBeRefused(Model model, Event event, RefusalCode code) {
+    return code == RefusalCode.ABORTED
+        && model.unbuiltIndexes.stream()
+            .anyMatch(field -> needsIndex(event, field, model.getTraits()));
+  }
+
+  private static boolean needsIndex(Event event, IndexedField field, VersionTraits traits) {
     boolean isUnique = traits.getIndex(field) == IndexKind.UNIQUE;
     return switch (event.kind()) {
       case CREATE_ACCOUNT, CREATE_PREMIUM -> isUnique;
@@ -70,6 +78,15 @@ final class EventModel {
     return "";
   }
 
+  private String assignManager() {
+    String managerId = model.accounts.containsKey(id) ? id : "";
+    if (!model.isPurging) {
+      model.droppedIds.clear();
+    }
+    model.managerId = managerId;
+    return managerId;
+  }
+
   private String deleteCard() {
     if (model.isCardOwned(text)) {
       return OWNERSHIP;
@@ -91,6 +108,8 @@ final class EventModel {
       case SET_CODE ->
           isDuplicate(IndexedField.CODE, number) ? DUPLICATE : changeAccount(kind, account);
       case ATTACH_CARD, USE_CARD -> hasCard ? useCard(kind, account) : NOT_FOUND;
+      case DELETE, DELETE_RECURSIVELY ->
+          id.equals(model.managerId) ? OWNERSHIP : changeAccount(kind, account);
       case REMOVE_CARD -> String.valueOf(account.cardIds.remove(text));
       case CANCEL_REFUND ->
           String.valueOf(model.timers.removeIf(timer -> timer.number() == account.timerNumber));

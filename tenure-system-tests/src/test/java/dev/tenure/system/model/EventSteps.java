@@ -6,12 +6,10 @@ import dev.tenure.client.Outcome;
 import dev.tenure.client.RefusedException;
 import dev.tenure.client.TenureClient;
 import dev.tenure.system.model.Event.Kind;
+import dev.tenure.system.model.VersionTraits.Flag;
 import dev.tenure.system.model.VersionTraits.IndexKind;
 import dev.tenure.system.model.VersionTraits.IndexedField;
 import dev.tenure.system.model.VersionTraits.Subclass;
-import dev.tenure.testkit.Fault;
-import dev.tenure.testkit.FaultInjector;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,15 +35,8 @@ final class EventSteps {
                   Kind.PUBLISH_PAYMENT))
           .toList();
 
-  private static final List<Fault> PROCESS_FAULTS =
-      List.of(Fault.CRASH, Fault.PAUSE, Fault.LEADER_CHANGE, Fault.REORDERING);
-
-  /** A recovery would lose the moved contexts and the shares of counters. */
-  private static final List<Fault> PLACEMENT_FAULTS =
-      List.of(Fault.CONTEXT_MOVE, Fault.COUNTER_SPLIT);
-
   private final SeedRun run;
-  private boolean hasFault;
+  private int keyCount;
 
   EventSteps(SeedRun run) {
     this.run = run;
@@ -68,19 +59,15 @@ final class EventSteps {
     runEvent(Event.drawEvent(kind, id, run.random));
   }
 
-  void runEventsDuringFault() {
-    Fault fault =
-        run.drawElement(
-            run.hasDisjointShards || run.drawChance(2) ? PROCESS_FAULTS : PLACEMENT_FAULTS);
-    run.log("inject " + fault);
-    FaultInjector injector = new FaultInjector(run.cluster, Duration.ofMillis(500));
-    injector.injectFault(fault);
-    hasFault = true;
-    runRandomEvents(6);
-    hasFault = false;
-    injector.healFaults();
-    run.cluster.runUntilSettled();
-    run.recordMechanism("fault");
+  /** Repeats a call with its idempotency key, which must return its first answer, and not run. */
+  void repeatKeyedCall() {
+    if (run.model.keyedCalls.isEmpty()) {
+      return;
+    }
+    Model.KeyedCall call = run.drawElement(run.model.keyedCalls);
+    Outcome<?> outcome = sendEvent(run.getClient().withIdempotencyKey(call.key()), call.event());
+    SeedRun.requireEqual("the repetition of " + call, SeedRun.formatAnswer(outcome), call.answer());
+    run.recordMechanism("event.repeated");
   }
 
   /** Compares every account, listing and index entry. */
@@ -92,9 +79,7 @@ final class EventSteps {
     ApplicationClient client = run.getRunningVersion().client();
     SeedRun.requireEqual(
         "the listing of accounts",
-        listIds(client.listAccounts(run.getClient())).stream()
-            .filter(id -> !model.droppedIds.contains(id))
-            .toList(),
+        listIds(client.listAccounts(run.getClient())),
         List.copyOf(model.accounts.keySet()));
     if (model.droppedIds.isEmpty()) {
       SeedRun.requireEqual(
@@ -109,24 +94,16 @@ final class EventSteps {
   }
 
   /** Returns the outcome of {@code event}, without a comparison. */
-  Outcome<?> submitEvent(Event event) {
+  Outcome<?> sendEvent(TenureClient client, Event event) {
     // The signatures never change, so the client of each deployed version keeps working.
     boolean isOlderClient = event.kind() != Kind.CREATE_PREMIUM && run.drawChance(4);
     VersionTraits traits =
         isOlderClient ? run.drawElement(run.model.history) : run.model.getTraits();
-    TenureClient client = run.getClient();
     // Each coordinator has a cache of its own, which the events of the others make stale.
     int shard = run.drawChance(2) ? run.random.nextInt(client.getShardCount()) : -1;
     Outcome<?> outcome =
         run.awaitOutcome(
-            run.getVersion(traits)
-                .client()
-                .submitEvent(
-                    shard < 0 ? client : client.withShard(shard),
-                    event.kind().name(),
-                    event.id(),
-                    event.text(),
-                    event.number()));
+            run.submitEvent(shard < 0 ? client : client.withShard(shard), traits, event));
     run.log(event + " at shard " + shard + ": " + outcome);
     return outcome;
   }
@@ -135,9 +112,14 @@ final class EventSteps {
     if (!hasSpecifiedAnswer(event)) {
       return;
     }
-    Outcome<?> outcome = submitEvent(event);
-    if (outcome instanceof Outcome.Refused<?> refused && mayBeRefused(event, refused.code())) {
-      run.recordMechanism(hasFault ? "event.refused_in_fault" : "index.refusal");
+    String key = event.kind() != Kind.CREATE_PREMIUM && run.drawChance(6) ? "k" + keyCount++ : "";
+    Outcome<?> outcome =
+        sendEvent(key.isEmpty() ? run.getClient() : run.getClient().withIdempotencyKey(key), event);
+    if (outcome instanceof Outcome.Refused<?> refused
+        && (run.hasFault
+            ? refused.code().isRetryable()
+            : EventModel.mayBeRefused(run.model, event, refused.code()))) {
+      run.recordMechanism(run.hasFault ? "event.refused_in_fault" : "index.refusal");
       return;
     }
     String answer = SeedRun.formatAnswer(outcome);
@@ -150,26 +132,22 @@ final class EventSteps {
     if (!(cancelsEndedTimer && answer.equals("true"))) {
       SeedRun.requireEqual("the answer to " + event, answer, expected);
     }
+    if (!key.isEmpty()) {
+      run.model.keyedCalls.add(new Model.KeyedCall(key, event, answer));
+    }
     run.recordMechanism(
         "event." + event.kind() + (answer.endsWith("Exception") ? "." + answer : ""));
   }
 
-  private boolean mayBeRefused(Event event, RefusalCode code) {
-    return hasFault
-        ? code.isRetryable()
-        : code == RefusalCode.ABORTED
-            && run.model.unbuiltIndexes.stream()
-                .anyMatch(field -> EventModel.needsIndex(event, field, run.model.getTraits()));
-  }
-
-  /** An interrupted deployment may have deleted any part of the dropped instances. */
+  /** A dropped instance keeps its id and its members until some time in its purge. */
   private boolean hasSpecifiedAnswer(Event event) {
     Model model = run.model;
-    return !model.droppedIds.contains(event.id())
-        && !model.droppedIds.contains(event.text())
+    boolean isCreation = event.kind() == Kind.CREATE_ACCOUNT || event.kind() == Kind.CREATE_PREMIUM;
+    return !(isCreation && model.droppedIds.contains(event.id()))
         && switch (event.kind()) {
           case CREATE_PREMIUM -> model.getTraits().subclass() == Subclass.CONCRETE;
           case SCHEDULE_REFUND -> model.accounts.containsKey(event.text());
+          case ASSIGN_MANAGER -> model.getTraits().hasFlag(Flag.BRANCH_CLASS);
           case DELETE_CARD, DELETE_RECURSIVELY -> model.droppedIds.isEmpty();
           default -> true;
         };

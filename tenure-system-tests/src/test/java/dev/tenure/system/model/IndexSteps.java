@@ -1,17 +1,22 @@
 package dev.tenure.system.model;
 
 import dev.tenure.core.map.ClusterVersion;
+import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.server.data.IndexBuilder;
+import dev.tenure.system.issues.MapEditCommands;
 import dev.tenure.system.model.VersionTraits.IndexKind;
 import dev.tenure.system.model.VersionTraits.IndexedField;
+import dev.tenure.testkit.SimulatedNode;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.regex.Pattern;
 
 /** The update of the indexes with which {@code deploy}, {@code restore} and {@code recover} end. */
 final class IndexSteps {
+  private static final Pattern CONTEXT_ID = Pattern.compile("/(\\w+)");
+
   private final SeedRun run;
   private final EventSteps events;
 
@@ -38,28 +43,52 @@ final class IndexSteps {
     }
   }
 
-  void updateIndexes() throws IOException {
-    long duplicateCount = runBuilder(() -> {});
-    SeedRun.requireEqual(
-        "the count of duplicates",
-        duplicateCount,
-        Arrays.stream(IndexedField.values()).mapToLong(this::countDuplicates).sum());
-    run.addCount("index.duplicate_listed", duplicateCount);
+  void finalizeUpgrade() throws IOException {
+    if (run.activeVersion == ClusterVersion.LATEST) {
+      return;
+    }
+    run.log("finalize the upgrade");
+    List<SimulatedNode> nodes = run.cluster.getNodes();
+    MapEditCommands.commitEdit(
+        run.cluster,
+        new MapEditRequest.FinalizeUpgrade(
+            ClusterVersion.LATEST, nodes.stream().map(SimulatedNode::getAddress).toList()));
+    run.cluster.runUntil(
+        () ->
+            run.cluster.getLoops().stream()
+                .map(loop -> loop.getNode().getMap())
+                .allMatch(map -> map != null && map.activeVersion() == ClusterVersion.LATEST),
+        "every loop has the finalized map");
+    run.activeVersion = ClusterVersion.LATEST;
+    run.recordMechanism("finalization");
   }
 
-  private long runBuilder(Runnable listener) throws IOException {
+  void updateIndexes() throws IOException {
+    List<String> lines = runBuilder(() -> {});
+    // Only version 9 records an index with duplicates as unverified, and so lists them again.
+    if (run.activeVersion >= ClusterVersion.VERSION_9) {
+      for (IndexedField field : IndexedField.values()) {
+        SeedRun.requireEqual(
+            "the listed duplicates of " + field, parseIds(lines, field), listDuplicateIds(field));
+      }
+    }
+    run.addCount("index.duplicate_listed", lines.size());
+  }
+
+  /** Returns the lines about duplicates. */
+  private List<String> runBuilder(Runnable listener) throws IOException {
     run.log("update the indexes");
-    long duplicateCount =
-        new IndexBuilder(
-                run.admin,
-                run.cluster.getClients().getLast(),
-                ClusterVersion.LATEST,
-                _ -> listener.run(),
-                run::log)
-            .updateIndexes();
+    List<String> lines = new ArrayList<>();
+    new IndexBuilder(
+            run.admin,
+            run.cluster.getClients().getLast(),
+            run.activeVersion,
+            _ -> listener.run(),
+            lines::add)
+        .updateIndexes();
     run.addCount("index.built", run.model.unbuiltIndexes.size());
     run.model.unbuiltIndexes.clear();
-    return duplicateCount;
+    return lines;
   }
 
   private void runBetweenRounds() {
@@ -69,15 +98,24 @@ final class IndexSteps {
     }
   }
 
-  private long countDuplicates(IndexedField field) {
-    if (run.model.getTraits().getIndex(field) != IndexKind.UNIQUE) {
-      return 0;
-    }
-    List<Object> values =
-        run.model.accounts.values().stream()
-            .map(account -> account.getValue(field))
-            .filter(Objects::nonNull)
-            .toList();
-    return values.size() - values.stream().distinct().count();
+  private static List<String> parseIds(List<String> lines, IndexedField field) {
+    return lines.stream()
+        .filter(line -> line.contains(".code ") == (field == IndexedField.CODE))
+        .flatMap(line -> CONTEXT_ID.matcher(line).results().map(match -> match.group(1)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private List<String> listDuplicateIds(IndexedField field) {
+    Model model = run.model;
+    return model.accounts.keySet().stream()
+        .filter(id -> {
+          Object value = model.getAccount(id).getValue(field);
+          return model.getTraits().getIndex(field) == IndexKind.UNIQUE
+              && value != null
+              && model.findAccountIds(field, value).size() > 1;
+        })
+        .toList();
   }
 }

@@ -19,9 +19,7 @@ final class MigrationSteps {
 
   void runMigration() {
     Model model = run.model;
-    if (!model.droppedIds.isEmpty()) {
-      return;
-    }
+
     boolean isRepeated = run.drawChance(2);
     boolean hasWork = isRepeated || model.migrationState != MigrationState.FINISHED;
     run.log("migrate from " + model.migrationState + (isRepeated ? " again" : ""));
@@ -69,7 +67,8 @@ final class MigrationSteps {
   private void observeCalls() {
     run.model.accounts.forEach((id, account) -> {
       String feeCount =
-          SeedRun.formatAnswer(events.submitEvent(new Event(Event.Kind.GET_FEE_COUNT, id, "", 0)));
+          SeedRun.formatAnswer(
+              events.sendEvent(run.getClient(), new Event(Event.Kind.GET_FEE_COUNT, id, "", 0)));
       if (run.model.migrationState == MigrationState.UNFINISHED
           && account.migrationCall != MigrationCall.MADE
           && !account.isFrozen

@@ -18,6 +18,8 @@ final class Model {
 
   record Payment(String key, Map<String, Long> value) {}
 
+  record KeyedCall(String key, Event event, String answer) {}
+
   enum MigrationState {
     NOT_STARTED,
     UNFINISHED,
@@ -32,10 +34,16 @@ final class Model {
   final List<Timer> timers = new ArrayList<>();
   final List<Payment> backlog = new ArrayList<>();
 
+  /** The calls whose outcomes have not expired. */
+  final List<KeyedCall> keyedCalls = new ArrayList<>();
+
+  /** The timers that a frozen target has rejected. */
+  final List<Timer> deadLetters = new ArrayList<>();
+
   /** The timers of deleted targets. They never fire, and their cancellation returns any value. */
   final List<Timer> endedTimers = new ArrayList<>();
 
-  /** The instances of a dropped class, which an interrupted deployment may have deleted. */
+  /** The instances of a dropped class, which may still have their ids and members. */
   final Set<String> droppedIds = new TreeSet<>();
 
   /** The indexes that may refuse look-ups and unique values until they are built. */
@@ -43,11 +51,15 @@ final class Model {
 
   ShopModel shop = ShopModel.INITIAL;
   MigrationState migrationState = MigrationState.NOT_STARTED;
+  boolean isPurging;
   int hour;
   int timerCount;
 
-  /** A timer is rejected if its target's class is dropped, and the target is not deleted yet. */
-  long maxDeadLetterCount;
+  /** The dead letters whose targets were deleted, and which no retry delivers to a successor. */
+  int orphanedLetterCount;
+
+  /** The account that the branch owns, or empty. */
+  String managerId = "";
 
   Model createCopy() {
     Model copy = new Model();
@@ -56,12 +68,16 @@ final class Model {
     copy.useCountsByCardId.putAll(useCountsByCardId);
     copy.timers.addAll(timers);
     copy.endedTimers.addAll(endedTimers);
-    copy.maxDeadLetterCount = maxDeadLetterCount;
+    copy.keyedCalls.addAll(keyedCalls);
+    copy.deadLetters.addAll(deadLetters);
+    copy.orphanedLetterCount = orphanedLetterCount;
+    copy.managerId = managerId;
     copy.backlog.addAll(backlog);
     copy.droppedIds.addAll(droppedIds);
     copy.unbuiltIndexes.addAll(unbuiltIndexes);
     copy.shop = shop;
     copy.migrationState = migrationState;
+    copy.isPurging = isPurging;
     copy.hour = hour;
     copy.timerCount = timerCount;
     return copy;
@@ -87,6 +103,9 @@ final class Model {
 
   void deleteAccount(String id) {
     accounts.remove(id);
+    orphanedLetterCount +=
+        (int) deadLetters.stream().filter(timer -> timer.targetId().equals(id)).count();
+    deadLetters.removeIf(timer -> timer.targetId().equals(id));
     timers.stream().filter(timer -> timer.targetId().equals(id)).forEach(endedTimers::add);
     timers.removeAll(endedTimers);
   }
@@ -94,16 +113,37 @@ final class Model {
   /** Fires the timers that are due by {@code newHour}, and returns their count. */
   int advanceClock(int newHour) {
     hour = newHour;
-    maxDeadLetterCount +=
-        endedTimers.stream()
-            .filter(timer -> timer.dueHour() <= hour && droppedIds.contains(timer.targetId()))
-            .count();
+    keyedCalls.clear();
     endedTimers.removeIf(timer -> timer.dueHour() <= hour);
     List<Timer> dueTimers = timers.stream().filter(timer -> timer.dueHour() <= hour).toList();
-    RecordLayout layout = getTraits().getLayout(RecordUse.REFUND);
-    dueTimers.forEach(
-        timer -> getAccount(timer.targetId()).refunds.add(layout.describeValue(timer.refund())));
     timers.removeAll(dueTimers);
+    dueTimers.forEach(this::fireTimer);
     return dueTimers.size();
+  }
+
+  void retryDeadLetters() {
+    List<Timer> letters = List.copyOf(deadLetters);
+    deadLetters.clear();
+    letters.forEach(this::fireTimer);
+  }
+
+  void clearDeadLetters() {
+    deadLetters.clear();
+    orphanedLetterCount = 0;
+  }
+
+  /** Deletes the dropped instances, except one that the branch holds. */
+  void finishPurge() {
+    isPurging = false;
+    droppedIds.removeIf(id -> !id.equals(managerId));
+  }
+
+  private void fireTimer(Timer timer) {
+    AccountModel target = getAccount(timer.targetId());
+    if (target.isFrozen) {
+      deadLetters.add(timer);
+    } else {
+      target.refunds.add(getTraits().getLayout(RecordUse.REFUND).describeValue(timer.refund()));
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tenure.system.model;
 
+import dev.tenure.system.model.VersionTraits.Flag;
 import dev.tenure.testkit.scenario.SeedReport;
 import java.io.IOException;
 import java.util.Map;
@@ -14,6 +15,7 @@ final class ModelScenario {
   private final EventSteps events;
   private final CounterSteps counters;
   private final QueueSteps queues;
+  private final WatchSteps watches;
   private final IndexSteps indexes;
   private final MigrationSteps migrations;
   private final DeploymentSteps deployments;
@@ -24,6 +26,7 @@ final class ModelScenario {
     events = new EventSteps(run);
     counters = new CounterSteps(run);
     queues = new QueueSteps(run);
+    watches = new WatchSteps(run);
     indexes = new IndexSteps(run, events);
     migrations = new MigrationSteps(run, events);
     deployments = new DeploymentSteps(run, counters, queues, indexes);
@@ -55,6 +58,9 @@ final class ModelScenario {
 
   private void runSteps() throws IOException {
     counters.createShop();
+    if (run.model.getTraits().hasFlag(Flag.BRANCH_CLASS)) {
+      run.callApplication("CREATE_BRANCH", 0);
+    }
     queues.createSubscription();
     for (int count = 0; count < Event.ACCOUNT_COUNT; count++) {
       events.runRandomEvent(
@@ -67,26 +73,45 @@ final class ModelScenario {
     deployments.repeatDeployment();
     indexes.updateIndexes();
     queues.fireAllTimers();
+    queues.resolveDeadLetters(/* isRetried= */ true);
     queues.consumeMessages();
     events.auditState();
     counters.auditShop();
-    queues.auditDeadLetters();
+    watches.checkWatch();
+
     run.cluster.checkInvariants();
   }
 
   private void runRandomStep() throws IOException {
-    switch (run.random.nextInt(40)) {
-      case 0, 1, 2, 3, 4, 5 -> migrations.runMigration();
-      case 6, 7, 8 -> counters.runOrders();
-      case 9, 10, 11 -> events.auditState();
-      case 12, 13 -> events.runEventsDuringFault();
-      case 14 -> queues.advanceClock(1);
-      case 15, 16 -> queues.consumeMessages();
-      case 17, 18 -> recoveries.takeBackup();
-      case 19 -> recoveries.restoreBackup();
-      case 20, 21 -> recoveries.recoverShard();
-      case 22 -> deployments.repeatDeployment();
-      default -> deployments.deployRandomVersion();
+    switch (run.random.nextInt(46)) {
+      case 0, 1, 2 -> counters.runOrders();
+      case 3, 4, 5 -> events.auditState();
+      case 6, 7 -> new ConcurrentEvents(run).applyWith(_ -> {});
+      case 8 -> FaultSteps.runBesideFault(run, () -> events.runRandomEvents(12));
+      case 9, 10 -> FaultSteps.runBesideFault(run, this::runCommand);
+      case 11 -> queues.advanceClock(1);
+      case 12 -> queues.resolveDeadLetters(/* isRetried= */ true);
+      case 13, 14 -> queues.consumeMessages();
+      case 15, 16 -> recoveries.takeBackup();
+      case 17 -> recoveries.restoreBackup();
+      case 18 -> recoveries.forceRecovery(this::runCommand);
+      case 19, 20 -> {
+        indexes.finalizeUpgrade();
+        indexes.updateIndexesBesideEvents();
+      }
+      case 21, 22 -> watches.checkWatch();
+      default -> runCommand();
+    }
+    events.repeatKeyedCall();
+  }
+
+  private void runCommand() throws IOException {
+    if (run.drawChance(4)) {
+      migrations.runMigration();
+    } else if (run.drawChance(16)) {
+      deployments.repeatDeployment();
+    } else {
+      deployments.deployRandomVersion();
     }
   }
 }

@@ -1,9 +1,14 @@
 package dev.tenure.system.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tenure.client.Subscription;
+import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.execution.DeadLetter;
+import dev.tenure.core.execution.SystemEvents;
+import dev.tenure.core.node.DeadLetterCommands;
+import dev.tenure.system.deployment.ApplicationJars;
 import dev.tenure.system.model.VersionTraits.RecordUse;
-import dev.tenure.testkit.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,12 +45,36 @@ final class QueueSteps {
         .ifPresent(dueHour -> advanceClock(dueHour - run.model.hour));
   }
 
-  void auditDeadLetters() {
-    List<DeadLetter> letters = run.cluster.listDeadLetters();
-    if (letters.size() > run.model.maxDeadLetterCount) {
-      throw new Violation(
-          "model", "expected at most " + run.model.maxDeadLetterCount + " dead letters", letters);
+  /** Retries or discards every dead letter, after a comparison of their count. */
+  void resolveDeadLetters(boolean isRetried) {
+    SeedRun.requireEqual(
+        "the count of dead letters",
+        run.cluster.listDeadLetters().size(),
+        run.model.deadLetters.size() + run.model.orphanedLetterCount);
+    run.log((isRetried ? "retry " : "discard ") + run.model.deadLetters);
+    for (int shard = 0; shard < run.cluster.getShardCount(); shard++) {
+      for (DeadLetter letter :
+          SystemEvents.decodeDeadLetters(runCommand(shard, DeadLetterCommands.LIST, ""))) {
+        runCommand(
+            shard, isRetried ? DeadLetterCommands.RETRY : DeadLetterCommands.DISCARD, letter.id());
+      }
     }
+    run.cluster.runUntilSettled();
+    if (isRetried) {
+      run.addCount("timer.retried", run.model.deadLetters.size());
+      run.model.retryDeadLetters();
+    } else {
+      run.model.clearDeadLetters();
+    }
+  }
+
+  private byte[] runCommand(int shard, String name, String letterId) {
+    AdminResult result =
+        run.cluster.await(
+            ApplicationJars.createCommandSender(run.cluster)
+                .sendToLeader(shard, name, writer -> writer.writeInt(shard).writeString(letterId)));
+    assertThat(result.isSuccess()).as(result.getText()).isTrue();
+    return result.body();
   }
 
   /** Requires the model's backlog, in order for each key. A message may arrive again. */

@@ -1,14 +1,17 @@
 package dev.tenure.system.model;
 
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.system.backup.SimulatedBackups;
 import dev.tenure.system.deployment.ForcedRecoveries;
 import dev.tenure.system.model.Event.Kind;
+import dev.tenure.system.model.FaultSteps.Step;
 import dev.tenure.system.model.VersionTraits.IndexKind;
 import dev.tenure.system.model.VersionTraits.IndexedField;
 import dev.tenure.testkit.SimulatedCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,26 +55,73 @@ final class RecoverySteps {
     if (lag.isPositive()) {
       cluster.advanceClock(lag);
     }
-    int hour = run.model.hour;
     run.replaceCluster(cluster);
     SimulatedBackups.restoreBackup(cluster, run.admin, backups.get(index).file());
-    run.model = backups.get(index).model().createCopy();
-    if (hour > run.model.hour) {
-      cluster.advanceClock(Duration.ZERO);
-      run.model.advanceClock(hour);
-    }
-    cluster.runUntilSettled();
+    returnToModel(backups.get(index).model());
     isRecovered = false;
     run.recordMechanism("restore");
     indexes.updateIndexesBesideEvents();
   }
 
-  /** Loses the last events of one shard. Its index entries then disagree with the other's. */
-  void recoverShard() throws IOException {
-    if (!run.hasDisjointShards || isRecovered) {
+  /** Recovers each cluster at most once, since it then lacks replicas. */
+  void forceRecovery(Step lostStep) throws IOException {
+    if (isRecovered) {
       return;
     }
     isRecovered = true;
+    if (run.hasDisjointShards) {
+      recoverShard();
+    } else if (run.cluster.getLoops().size() == run.cluster.getNodes().size()) {
+      recoverAllShards(lostStep);
+    }
+    for (IndexedField field : IndexedField.values()) {
+      if (run.model.getTraits().getIndex(field) != IndexKind.NONE) {
+        run.model.unbuiltIndexes.add(field);
+      }
+    }
+    if (run.hasDisjointShards && run.activeVersion < ClusterVersion.VERSION_9) {
+      // Only version 9 repairs the entries that disagree with their contexts.
+      indexes.finalizeUpgrade();
+      indexes.updateIndexes();
+    } else {
+      indexes.updateIndexesBesideEvents();
+    }
+  }
+
+  /** Continues every shard from one node, which was down during {@code lostStep}. */
+  private void recoverAllShards(Step lostStep) {
+    run.log("lose the next step");
+    Model earlier = run.model.createCopy();
+    ForcedRecoveries.recoverWithout(
+        run.cluster,
+        0,
+        /* isSurvivorEmpty= */ false,
+        () -> {
+          try {
+            run.cluster.runUntilSettled();
+            lostStep.runStep();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    run.log("recover all shards");
+    returnToModel(earlier);
+    run.recordMechanism("recovery.of_all_shards");
+  }
+
+  /** The clock does not return with the state, so the timers that have become due fire. */
+  private void returnToModel(Model earlier) {
+    int hour = run.model.hour;
+    run.model = earlier.createCopy();
+    if (hour > earlier.hour) {
+      run.cluster.advanceClock(Duration.ZERO);
+      run.model.advanceClock(hour);
+    }
+    run.cluster.runUntilSettled();
+  }
+
+  /** Loses the last events of one shard. Its index entries then disagree with the other's. */
+  private void recoverShard() {
     int shard = run.random.nextInt(2);
     run.log("lose the next events of shard " + shard);
     Model earlier = run.model.createCopy();
@@ -90,12 +140,7 @@ final class RecoverySteps {
         run.model.accounts.compute(id, (_, _) -> earlier.accounts.get(id));
       }
     }
-    for (IndexedField field : IndexedField.values()) {
-      if (run.model.getTraits().getIndex(field) != IndexKind.NONE) {
-        run.model.unbuiltIndexes.add(field);
-      }
-    }
-    run.recordMechanism("recovery");
-    indexes.updateIndexesBesideEvents();
+    run.model.keyedCalls.retainAll(earlier.keyedCalls);
+    run.recordMechanism("recovery.of_one_shard");
   }
 }

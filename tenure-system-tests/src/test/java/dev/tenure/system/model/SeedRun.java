@@ -3,6 +3,7 @@ package dev.tenure.system.model;
 import dev.tenure.Ref;
 import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.system.deployment.ApplicationJars;
 import dev.tenure.system.deployment.ForcedRecoveries;
@@ -27,6 +28,10 @@ final class SeedRun {
   /** Whether the two shards share no node, so that a recovery can roll back only one of them. */
   final boolean hasDisjointShards;
 
+  /** Whether a fault may refuse any event. */
+  boolean hasFault;
+
+  int activeVersion;
   Model model = new Model();
   SimulatedCluster cluster;
   AdminConnection admin;
@@ -42,10 +47,19 @@ final class SeedRun {
     hasDisjointShards = drawChance(4);
     shardCount = hasDisjointShards ? 2 : random.nextInt(2, 5);
     placement = drawChance(4) ? PlacementPolicy.OWNERSHIP : PlacementPolicy.SCATTER;
+    activeVersion = drawChance(4) ? ClusterVersion.VERSION_9 - 1 : ClusterVersion.LATEST;
     model.history.add(drawChance(2) ? family.getFirst() : drawElement(family));
     cluster = startCluster(model.getTraits());
     admin = new AdminConnection(cluster);
-    log("start " + shardCount + " shards with " + placement + " and " + model.getTraits());
+    log(
+        "start format "
+            + activeVersion
+            + " on "
+            + shardCount
+            + " shards with "
+            + placement
+            + " and "
+            + model.getTraits());
   }
 
   SimulatedCluster startCluster(VersionTraits traits) {
@@ -54,7 +68,12 @@ final class SeedRun {
             ? ForcedRecoveries.createBuilder(version.bundle())
             : SimulatedCluster.builder(() -> ApplicationJars.createRunner(version.bundle())))
         .setSeed(random.nextLong())
-        .configureNodes(config -> config.setShardCount(shardCount).setPlacement(placement))
+        .setLoopCount(!hasDisjointShards && drawChance(5) ? 2 : 1)
+        .configureNodes(config ->
+            config
+                .setShardCount(shardCount)
+                .setPlacement(placement)
+                .setFoundingVersion(activeVersion))
         .start();
   }
 
@@ -89,9 +108,23 @@ final class SeedRun {
     return elements.get(random.nextInt(elements.size()));
   }
 
+  CompletableFuture<? extends Outcome<?>> submitEvent(
+      TenureClient client, VersionTraits clientTraits, Event event) {
+    return getVersion(clientTraits)
+        .client()
+        .submitEvent(client, event.kind().name(), event.id(), event.text(), event.number());
+  }
+
   @SuppressWarnings("unchecked")
   Outcome<?> awaitOutcome(CompletableFuture<? extends Outcome<?>> request) {
     return cluster.awaitOutcome((CompletableFuture<Outcome<Object>>) request);
+  }
+
+  /** Makes a call that concerns no account, and must commit. */
+  String callApplication(String kind, long number) {
+    ApplicationClient client = getRunningVersion().client();
+    return String.valueOf(
+        awaitOutcome(client.submitEvent(getClient(), kind, "", "", number)).getOrThrow());
   }
 
   /** Returns a result in the form of the model's answers. A refusal throws. */

@@ -25,7 +25,10 @@ record VersionTraits(
     LONG_STOCK,
     NOTE_FIELD,
     BONUS_FIELD,
-    FINAL_COUPONS
+    FINAL_COUPONS,
+
+    /** A field can hold a {@code Premium}. No deployment changes this. */
+    BRANCH_CLASS
   }
 
   enum IndexedField {
@@ -66,7 +69,9 @@ record VersionTraits(
 
   static VersionTraits drawInitial(RandomGenerator random) {
     return new VersionTraits(
-        EnumSet.of(Flag.NOTE_FIELD),
+        random.nextBoolean()
+            ? EnumSet.of(Flag.NOTE_FIELD)
+            : EnumSet.of(Flag.NOTE_FIELD, Flag.BRANCH_CLASS),
         Map.of(
             IndexedField.EMAIL, drawConstant(IndexKind.values(), random),
             IndexedField.CODE, drawConstant(IndexKind.values(), random)),
@@ -81,7 +86,7 @@ record VersionTraits(
   /** Returns a change of each trait, and two of those that have more than two values. */
   static List<UnaryOperator<VersionTraits>> listChanges(RandomGenerator random) {
     List<UnaryOperator<VersionTraits>> changes = new ArrayList<>();
-    for (Flag flag : Flag.values()) {
+    for (Flag flag : EnumSet.complementOf(EnumSet.of(Flag.BRANCH_CLASS))) {
       changes.add(traits -> traits.toggleFlag(flag));
     }
     for (int count = 0; count < 2; count++) {
