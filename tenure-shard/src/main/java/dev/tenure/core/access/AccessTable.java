@@ -57,6 +57,11 @@ public final class AccessTable {
     this.waitCounter = counters.getCounter("access.waits");
   }
 
+  public void releaseCursors() {
+    cursor.releaseData();
+    validator.releaseCursor();
+  }
+
   /** Returns the validator that has found the rows of the latest requests. */
   public GuardValidator getValidator() {
     return validator;

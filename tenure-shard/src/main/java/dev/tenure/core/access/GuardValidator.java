@@ -289,6 +289,10 @@ public final class GuardValidator {
         < 0;
   }
 
+  void releaseCursor() {
+    claim.releaseData();
+  }
+
   private boolean isExcessHolder(ContextKey context) {
     return store.getHolderBytes() >= MAX_HOLDER_BYTES
         && claim.getEffectTag() == EffectTag.PUT

@@ -176,6 +176,13 @@ public final class LeaderTerm implements FlowHost {
     return cursor;
   }
 
+  /** Keeps the cursors of each shard from retaining its last plan. None may be in use. */
+  public void releaseCursors() {
+    cursor.releaseData();
+    units.releaseCursors();
+    accessTable.releaseCursors();
+  }
+
   public long getNowNs() {
     return environment.scheduler().getNowNs();
   }

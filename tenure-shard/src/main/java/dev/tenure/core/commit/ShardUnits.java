@@ -94,6 +94,11 @@ final class ShardUnits {
     }
   }
 
+  void releaseCursors() {
+    claim.releaseData();
+    writeTimes.releaseCursor();
+  }
+
   void prefetchContexts(List<ContextClaims> contexts) {
     log.getStore().prefetchContexts(contexts, /* isForWrite= */ false);
   }

@@ -179,6 +179,10 @@ final class WriteTimes {
     return boundUs;
   }
 
+  void releaseCursor() {
+    claim.releaseData();
+  }
+
   private long getTimeUs(long unitHash) {
     return Math.max(
         floorsUs[(int) unitHash & BUCKET_MASK],

@@ -99,6 +99,11 @@ public final class EventCoordinator {
     return shares;
   }
 
+  /** See {@link LeaderTerm#releaseCursors}. */
+  public void releaseCursors() {
+    standingAccess.releaseCursor();
+  }
+
   public LocalReads getLocalReads() {
     return localReads;
   }

@@ -19,6 +19,7 @@ import dev.tenure.core.schema.CallerStamp;
 import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
+import dev.tenure.core.unit.UnitKeys;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -51,9 +52,16 @@ public final class EventDiagnostics {
     this.nameFinder = runner::findMethodName;
   }
 
+  private int readMethodId(byte[] payload) {
+    int methodId = Invocation.readMethodId(payload, reader);
+    // The payload may be large.
+    reader.reset(UnitKeys.MIN, 0, 0);
+    return methodId;
+  }
+
   /** Counts the answer to a client's {@code payload}, whichever shard coordinated its event. */
   public void countRequest(byte[] payload, Reply.Status status, long durationNs) {
-    int methodId = Invocation.readMethodId(payload, reader);
+    int methodId = readMethodId(payload);
     if (methodId != 0) {
       countOutcome(getEntry(methodId), status, durationNs);
     }
@@ -102,10 +110,7 @@ public final class EventDiagnostics {
       return;
     }
     MethodMetrics.Entry entry =
-        getEntry(
-            report.target() != null
-                ? report.methodId()
-                : Invocation.readMethodId(spec.getInvocation(), reader));
+        getEntry(report.target() != null ? report.methodId() : readMethodId(spec.getInvocation()));
     if (end instanceof EventEnd.Completed completed && report.target() != null) {
       Reply.Status status = getStatus(completed, report);
       if (spec.isFollowUp()) {

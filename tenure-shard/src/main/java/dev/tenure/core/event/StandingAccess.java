@@ -224,6 +224,10 @@ final class StandingAccess {
     return copyClaims;
   }
 
+  void releaseCursor() {
+    cursor.releaseData();
+  }
+
   /** Selects any copy of the unit at the {@link #cursor}. Its key is in {@link #keyWriter}. */
   private boolean findCopy(ContextClaims claims) {
     keyWriter.clear();

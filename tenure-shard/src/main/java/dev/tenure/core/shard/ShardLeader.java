@@ -160,6 +160,8 @@ public final class ShardLeader implements LeaderTerm.Hooks {
 
   @Override
   public boolean onTick(long nowNs) {
+    leader.releaseCursors();
+    events.releaseCursors();
     cacheWarmer.requestCheck();
     leader.getAccessTable().reviewWaiters();
     admission.reviewQueue();

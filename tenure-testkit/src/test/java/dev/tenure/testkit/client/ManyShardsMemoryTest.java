@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,12 @@ class ManyShardsMemoryTest {
 
     public void publishValue(int byteCount) {
       Tenure.publish("values", id, new byte[byteCount]);
+    }
+
+    /** {@code routingContext} only selects the event's coordinator. */
+    public byte[] setValue(Bucket routingContext, byte[] newValue) {
+      value = newValue;
+      return newValue;
     }
 
     public void addMember(Bucket member) {
@@ -131,6 +138,28 @@ class ManyShardsMemoryTest {
     }
 
     assertThat(writes.stream().map(cluster::await)).allMatch(Outcome.Committed.class::isInstance);
+  }
+
+  @Test
+  void idleShardsRetainNothingOfTheirLastLargeEvent() throws IllegalAccessException {
+    restartNodes(64 * HEAP_BYTES);
+    for (int index = 0; index < 100; index++) {
+      Bucket routingContext = asContext(buckets.get(index + index % 2));
+      for (int count = 0; count < 2; count++) {
+        byte[] value = new byte[300_000];
+        value[0] = (byte) count;
+        client.call(buckets.get(index), Bucket::setValue, routingContext, value);
+      }
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+
+    Map<String, Integer> counts =
+        RetainedArrays.countArrays(cluster.getNodes().getFirst().getShardHost(), 300_000);
+
+    // The stores and the cache have the values. Anything else may be retained only for the loop,
+    // whose log has two buffers.
+    counts.keySet().removeIf(holder -> holder.endsWith("SlabHeap.arrays"));
+    assertThat(counts.values()).as("%s", counts).allMatch(count -> count <= 2);
   }
 
   @Test

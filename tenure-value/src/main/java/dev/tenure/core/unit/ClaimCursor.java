@@ -87,6 +87,11 @@ public final class ClaimCursor {
     return this;
   }
 
+  /** Stops referring to the last claims, whose array may be large. */
+  public void releaseData() {
+    moveTo(UnitKeys.MIN, 0, 0);
+  }
+
   /** Positions this cursor at the first claim of {@code claims}. */
   public ClaimCursor moveToFirst(ContextClaims claims) {
     moveTo(claims).readClaim();
