@@ -48,6 +48,10 @@ public final class DeploymentService {
   private static final Logger LOG = LoggerFactory.getLogger(DeploymentService.class);
   private static final String INSTALLATION_PROBLEM =
       "the application is not installed on this node's shards yet";
+
+  /** Each installation copies the bundle in its run, before it reserves memory. */
+  private static final int MAX_INSTALLING_BYTES = 2 << 20;
+
   private static final long STARTUP_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long IDLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
@@ -154,7 +158,12 @@ public final class DeploymentService {
     // Deployments must include an installed shard, so every node must know an added one first.
     boolean isKnown =
         shard < map.shardLayout().hashShardCount() || !map.getAssignment(shard).isFounding();
-    if (isKnown && host.getLeader(shard) != null && !installingShards.get(shard)) {
+    long installingBytes =
+        (long) installingShards.cardinality() * runner.getApplication().bundle().getByteCount();
+    if (isKnown
+        && host.getLeader(shard) != null
+        && !installingShards.get(shard)
+        && installingBytes < MAX_INSTALLING_BYTES) {
       installingShards.set(shard);
       host.submitSystemEvent(
           shard,

@@ -67,6 +67,10 @@ public final class WriteLimits {
   /** Returns why the shard has no room for its part {@code contexts}, or null if it has. */
   static @Nullable Refusal findRefusal(
       LeaderTerm leader, List<ContextClaims> contexts, boolean isCoordinatedHere) {
+    if (contexts.size() == 1 && contexts.getFirst().context().equals(SystemContexts.OUTCOMES)) {
+      // An outcome makes a refusal final, and so cannot be refused itself.
+      return null;
+    }
     StorageLevel level = leader.getMemory().getStorageLevel();
     if (level.isAtLeast(StorageLevel.FULL) && computeGrowth(leader, contexts, level) > 0) {
       leader.incrementCounter("store.full_refusals");

@@ -19,6 +19,8 @@ import java.util.TreeMap;
 
 /** A node that leads one shard for one term, over an ideal log that a test can stall. */
 final class ScriptedLeader implements Replica, Network {
+  boolean isLogFull;
+
   static final long REPLICATION_NS = 1_000_000;
 
   final Address address;
@@ -66,6 +68,11 @@ final class ScriptedLeader implements Replica, Network {
   @Override
   public void resignLeadership() {
     throw new UnsupportedOperationException("only a restore resigns");
+  }
+
+  @Override
+  public boolean isLogFull() {
+    return isLogFull;
   }
 
   @Override

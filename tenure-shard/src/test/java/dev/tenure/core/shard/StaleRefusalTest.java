@@ -86,6 +86,16 @@ class StaleRefusalTest {
     assertThat(call.awaitResult()).isEqualTo("1");
   }
 
+  @Test
+  void fullLogStillStoresTheRefusalOfAKeyedCall() {
+    cluster.getLeaderNode(2).isLogFull = true;
+    Call call = cluster.createKeyedCall(2, run -> run.incrementField(target, 0));
+
+    call.sendCopy(Request.Kind.RETRY);
+
+    assertRefused(call, "overloaded: the log");
+  }
+
   private long writeSizedField(ScriptedRun run) {
     return run.writeField(flag, 1, isFlagSet(run) ? 1 : OVERSIZED_WRITE_BYTES);
   }
