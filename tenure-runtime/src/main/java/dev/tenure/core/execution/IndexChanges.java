@@ -7,6 +7,7 @@ import dev.tenure.core.hook.AbortReason;
 import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.schema.IndexModel;
 import dev.tenure.core.transaction.Transaction;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.StoredNames;
@@ -162,12 +163,16 @@ final class IndexChanges {
     return entries.isEmpty() ? null : entries.getFirst();
   }
 
-  String describeDuplicate(
-      StoredIndex index, String text, StoredIndex.Entry entry, ContextInstance instance) {
-    ContextKey other = new ContextKey(instance.getKey().getClassId(), entry.id());
+  /** Names the context with {@code id} by the topmost class of {@code index}. */
+  String describeHolder(StoredIndex index, String id) {
+    int rootId = IndexModel.getRootId(index.model().id());
+    return table.getCatalog().describeContext(new ContextKey(rootId, id));
+  }
+
+  static String describeDuplicate(
+      StoredIndex index, String text, String firstName, String secondName) {
     return "%s is unique, but %s and %s have the value '%s'"
-        .formatted(
-            index.model().field(), table.getCatalog().describeContext(other), instance, text);
+        .formatted(index.model().field(), firstName, secondName, text);
   }
 
   /** The entries of a dropped class count as absent from the switch on, until they are erased. */
@@ -239,7 +244,11 @@ final class IndexChanges {
     requireComplete(value.index, value.text);
     if (other != null) {
       throw new DuplicateContextException(
-          describeDuplicate(value.index, value.text, other, value.instance));
+          describeDuplicate(
+              value.index,
+              value.text,
+              describeHolder(value.index, other.id()),
+              value.instance.toString()));
     }
   }
 

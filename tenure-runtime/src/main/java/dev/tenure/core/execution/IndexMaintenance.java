@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of an {@link IndexStep}. */
@@ -142,8 +143,16 @@ final class IndexMaintenance {
     StoredIndex.Entry first =
         index.model().isUnique() ? changes.findEntry(index, text, _ -> true) : null;
     if (first != null && !first.id().equals(id)) {
+      // Both contexts of a pair can report it, and then do so in the same words.
+      List<String> names =
+          Stream.of(id, first.id())
+              .sorted()
+              .map(each -> changes.describeHolder(index, each))
+              .toList();
       duplicates.add(
-          new Duplicate(index.build(), changes.describeDuplicate(index, text, first, instance)));
+          new Duplicate(
+              index.build(),
+              IndexChanges.describeDuplicate(index, text, names.getFirst(), names.getLast())));
     }
     index.addEntry(transaction, text, new StoredIndex.Entry(id, instance.getClassId()));
   }

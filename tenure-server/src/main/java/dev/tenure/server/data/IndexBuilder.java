@@ -51,9 +51,8 @@ public final class IndexBuilder {
   private final boolean hasStates;
   private final LongConsumer progressListener;
   private final Consumer<String> duplicateListener;
-  private final Set<Build> buildsWithDuplicates = new HashSet<>();
+  private final Set<Duplicate> duplicates = new HashSet<>();
   private long contextCount;
-  private long duplicateCount;
 
   /** A shard has refused a step for its storage limit. */
   private static final class StorageFullException extends IOException {
@@ -101,7 +100,7 @@ public final class IndexBuilder {
     } else if (!hasStates) {
       addEntries(builds);
       runStep(IndexStep.of(Kind.COMPLETE, builds));
-      return duplicateCount;
+      return duplicates.size();
     }
     try {
       verifyIndexes(builds, generation);
@@ -112,7 +111,7 @@ public final class IndexBuilder {
               + "\nThe entries of the incomplete indexes are erased, which frees their storage. Make room for them, or deploy without their @Indexed.",
           e);
     }
-    return duplicateCount;
+    return duplicates.size();
   }
 
   private void verifyIndexes(List<Build> builds, long generation) throws IOException {
@@ -120,13 +119,13 @@ public final class IndexBuilder {
       eraseStaleEntries(build);
     }
     addEntries(builds);
+    List<Build> buildsWithDuplicates =
+        duplicates.stream().map(Duplicate::index).distinct().toList();
     List<Build> verifiedBuilds =
         builds.stream().filter(build -> !buildsWithDuplicates.contains(build)).toList();
     runStep(IndexStep.of(Kind.RECORD_VERIFIED, verifiedBuilds).withGeneration(generation));
     if (!buildsWithDuplicates.isEmpty()) {
-      runStep(
-          IndexStep.of(Kind.RECORD_COMPLETE, List.copyOf(buildsWithDuplicates))
-              .withGeneration(generation));
+      runStep(IndexStep.of(Kind.RECORD_COMPLETE, buildsWithDuplicates).withGeneration(generation));
     }
   }
 
@@ -199,9 +198,9 @@ public final class IndexBuilder {
   private void reportDuplicates(byte[] result) {
     if (result.length > 0) {
       for (Duplicate duplicate : new ByteReader(result).readList(Duplicate::readFrom)) {
-        buildsWithDuplicates.add(duplicate.index());
-        duplicateCount++;
-        duplicateListener.accept(duplicate.description());
+        if (duplicates.add(duplicate)) {
+          duplicateListener.accept(duplicate.description());
+        }
       }
     }
   }

@@ -326,6 +326,17 @@ class IndexDeploymentTest {
     assertThat(countUnfinishedIndexes(cluster)).isZero();
   }
 
+  @Test
+  void repairListsADuplicateOnceWhicheverContextHasAnEntry() throws IOException {
+    CompiledVersion unique = compileVersion(UNIQUE, "");
+    SimulatedCluster cluster = unique.startCluster(1);
+    unique.evaluate(cluster, formatCreations(20));
+    eraseIndexUnits(cluster);
+    unique.evaluate(cluster, formatCreations(20).replace("\"n\"", "\"o\""));
+
+    assertThat(updateIndexes(cluster)).hasSize(20);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {8, 9})
   void indexThatAnEarlierReleaseIgnoredIsIncompleteUntilItIsBuilt(int version) throws IOException {
