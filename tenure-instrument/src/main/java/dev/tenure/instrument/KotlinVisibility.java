@@ -4,9 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -15,15 +13,20 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Recognizes Kotlin's {@code internal} members, which are public in a class file.
  *
- * <p>The compiler appends {@code $} and the module's name to the name of such a method. The
- * visibility of a constructor is only in the protocol buffer of {@code kotlin.Metadata}. Kotlin's
- * own reader of that would put its standard library on every node's class path.
+ * <p>The compiler appends {@code $} and the module's name to the name of most such methods. The
+ * visibility of the others and of constructors is only in the protocol buffer of {@code
+ * kotlin.Metadata}. Kotlin's own reader of that would put its standard library on every node's
+ * class path.
  */
 final class KotlinVisibility {
   // From metadata.proto and jvm_metadata.proto of the Kotlin compiler.
   private static final int CLASS_CONSTRUCTOR = 8;
+  private static final int CLASS_FUNCTION = 9;
   private static final int CONSTRUCTOR_FLAGS = 1;
-  private static final int CONSTRUCTOR_SIGNATURE = 100;
+  private static final int FUNCTION_NAME = 2;
+  private static final int FUNCTION_FLAGS = 9;
+  private static final int SIGNATURE = 100;
+  private static final int SIGNATURE_NAME = 1;
   private static final int SIGNATURE_DESCRIPTOR = 2;
   private static final int DEFAULT_FLAGS = 6;
   private static final int VISIBILITY_MASK = 0xE;
@@ -33,34 +36,37 @@ final class KotlinVisibility {
   private static final int VARINT_TYPE = 0;
   private static final int BYTES_TYPE = 2;
 
+  /** A function or constructor. Its {@code descriptor} is empty if the types imply it. */
+  private record Member(String name, String descriptor, long visibility) {}
+
   private KotlinVisibility() {}
 
   static boolean isInternal(ClassNode owner, MethodNode method) {
     return Objects.requireNonNullElse(owner.visibleAnnotations, List.<AnnotationNode>of()).stream()
         .filter(annotation -> annotation.desc.equals("Lkotlin/Metadata;"))
-        .anyMatch(metadata ->
-            method.name.equals(Bytecode.CONSTRUCTOR)
-                ? isInternalConstructor(metadata, method.desc)
-                : method.name.indexOf('$') > 0);
+        .anyMatch(metadata -> method.name.indexOf('$') > 0 || isListedAsInternal(metadata, method));
   }
 
-  private static boolean isInternalConstructor(AnnotationNode metadata, String descriptor) {
-    Map<String, Long> visibilities;
+  private static boolean isListedAsInternal(AnnotationNode metadata, MethodNode method) {
+    List<Member> overloads;
     try {
-      visibilities = readVisibilities(metadata);
+      overloads =
+          readMembers(metadata).stream().filter(each -> each.name.equals(method.name)).toList();
     } catch (MalformedDataException | IndexOutOfBoundsException _) {
       // An obfuscator may have damaged the metadata, and a stored jar must still load.
       return false;
     }
-    Long visibility = visibilities.get(descriptor);
     // The overloads for default arguments are not listed.
-    return visibility == null
-        ? visibilities.containsValue((long) INTERNAL) && !visibilities.containsValue((long) PUBLIC)
-        : visibility == INTERNAL;
+    return overloads.stream()
+        .filter(each -> each.descriptor.equals(method.desc))
+        .findFirst()
+        .map(each -> each.visibility == INTERNAL)
+        .orElseGet(() ->
+            overloads.stream().anyMatch(each -> each.visibility == INTERNAL)
+                && overloads.stream().noneMatch(each -> each.visibility == PUBLIC));
   }
 
-  /** Returns the visibility of each constructor, by its descriptor. */
-  private static Map<String, Long> readVisibilities(AnnotationNode metadata) {
+  private static List<Member> readMembers(AnnotationNode metadata) {
     List<String> strings = listValues(metadata, "d2");
     // A marker precedes the bytes, and a table of the strings' encodings precedes the class.
     ByteReader reader =
@@ -68,16 +74,31 @@ final class KotlinVisibility {
             String.join("", listValues(metadata, "d1")).getBytes(StandardCharsets.ISO_8859_1));
     reader.skipBytes(1);
     reader.skipBytes(reader.readVarInt());
-    Map<String, Long> visibilities = new HashMap<>();
-    for (byte[] constructor :
-        listFields(reader.readRaw(reader.getRemaining()), CLASS_CONSTRUCTOR)) {
-      for (byte[] signature : listFields(constructor, CONSTRUCTOR_SIGNATURE)) {
-        visibilities.put(
-            strings.get((int) readNumber(signature, SIGNATURE_DESCRIPTOR, -1)),
-            readNumber(constructor, CONSTRUCTOR_FLAGS, DEFAULT_FLAGS) & VISIBILITY_MASK);
-      }
+    byte[] message = reader.readRaw(reader.getRemaining());
+    List<Member> members = new ArrayList<>();
+    for (byte[] constructor : listFields(message, CLASS_CONSTRUCTOR)) {
+      members.add(readMember(constructor, Bytecode.CONSTRUCTOR, CONSTRUCTOR_FLAGS, strings));
     }
-    return visibilities;
+    for (byte[] function : listFields(message, CLASS_FUNCTION)) {
+      String name = readString(function, FUNCTION_NAME, "", strings);
+      members.add(readMember(function, name, FUNCTION_FLAGS, strings));
+    }
+    return members;
+  }
+
+  private static Member readMember(
+      byte[] message, String sourceName, int flagsField, List<String> strings) {
+    byte[] signature = listFields(message, SIGNATURE).stream().findFirst().orElse(new byte[0]);
+    return new Member(
+        readString(signature, SIGNATURE_NAME, sourceName, strings),
+        readString(signature, SIGNATURE_DESCRIPTOR, "", strings),
+        readNumber(message, flagsField, DEFAULT_FLAGS) & VISIBILITY_MASK);
+  }
+
+  private static String readString(
+      byte[] message, int fieldNumber, String defaultValue, List<String> strings) {
+    int index = (int) readNumber(message, fieldNumber, -1);
+    return index < 0 ? defaultValue : strings.get(index);
   }
 
   private static long readNumber(byte[] message, int fieldNumber, long defaultValue) {

@@ -146,6 +146,18 @@ class AccessAnalysisTest {
         .containsExactly("(Ljava/util/regex/Pattern;)V");
   }
 
+  @Test
+  void metadataOfKotlinNamesInternalMethodsThatAreNotMangled() throws IOException {
+    ClassNode continuation = new ClassNode();
+    new ClassReader("kotlin.coroutines.SafeContinuation").accept(continuation, 0);
+
+    assertThat(continuation.methods)
+        .filteredOn(method -> KotlinVisibility.isInternal(continuation, method))
+        .map(method -> method.name)
+        .contains("getOrThrow")
+        .doesNotContain("resumeWith", "getContext", "toString");
+  }
+
   private static Map<String, String> describeRules(ApplicationCode code) {
     ClassModel model = code.getSchema().getClassModel("Subject");
     Map<String, String> rules = new TreeMap<>();

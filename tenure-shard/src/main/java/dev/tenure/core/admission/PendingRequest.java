@@ -10,6 +10,7 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.flow.AdmissionQueue;
+import dev.tenure.core.request.Caller;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
@@ -140,6 +141,11 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
         continue;
       }
       PendingRequest.Copy copy = copies.get(index);
+      if (copy.id().isKeyed()
+          && result.isForbidden()
+          && !Caller.ofClient(copy.client()).equals(Caller.ofClient(client))) {
+        continue; // That concerns another token. The client's next copy opens the next try.
+      }
       EventOutcome outcome = TokenCheck.filterOutcome(copy, result);
       boolean isSameCall = copy.id().matchesFingerprint(outcome.fingerprint());
       // No encoded result is empty, so a caller that expects another type cannot misread it.

@@ -199,6 +199,18 @@ class PermissionMatrixTest {
   }
 
   @Test
+  void callDoesNotShareTheRefusalOfAnotherToken() {
+    TenureClient plain = new TenureClient(connectionsByName.get("plain"));
+    for (int index = 0; index < 20; index++) {
+      var forbidden = plain.withIdempotencyKey("k" + index).submit(PERSON, Person::examine);
+      var allowed = admin.withIdempotencyKey("k" + index).submit(PERSON, Person::examine);
+
+      assertThat(cluster.await(allowed).getOrThrow()).isEqualTo(index + 1);
+      assertThat(isCommitted(forbidden)).isFalse();
+    }
+  }
+
+  @Test
   void outcomesOfHandedDownEventsKeepTheirRoles() {
     List<Integer> keys = IntStream.range(0, 300).boxed().toList();
     keys.stream()
