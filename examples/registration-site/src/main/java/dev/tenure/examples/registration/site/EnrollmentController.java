@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.http.HttpStatus;
 import org.springframework.stereotype.Controller;
-import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.server.ResponseStatusException;
@@ -54,10 +53,10 @@ class EnrollmentController {
     this.university = Ref.of(University.class, universityId);
   }
 
-  @PostMapping("/sections/{section}")
+  @PostMapping("/sections")
   String submitForm(
       Principal student,
-      @PathVariable Ref<Section> section,
+      @RequestParam Ref<Section> section,
       @RequestParam Action action,
       @RequestParam(required = false) @Nullable Ref<Section> from,
       @RequestParam UUID formId,

@@ -9,8 +9,8 @@ import java.security.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.springframework.http.HttpStatus;
+import org.springframework.util.MultiValueMap;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
@@ -23,9 +23,12 @@ class LiveController {
   /** Ends the watches of a page that was closed while nothing changed. An open page reconnects. */
   private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(2);
 
-  private static final int MAX_WATCH_COUNT = 3 * PageController.MAX_RESULT_COUNT;
+  private static final int MAX_SECTION_COUNT = 3 * PageController.MAX_RESULT_COUNT;
 
-  record SeatsEvent(String sectionId, Section.Seats seats) {}
+  record SectionEvent(String sectionId, Object value) {}
+
+  /** The other students' ids stay on the server. */
+  record WaitlistSummary(int offerCount, WaitlistIndex.Candidacy candidacy) {}
 
   private final TenureClient client;
 
@@ -33,27 +36,28 @@ class LiveController {
     this.client = client;
   }
 
+  /** Takes the page's {@code student} and each {@code section}, whose id may contain a comma. */
   @GetMapping("/live")
   SseEmitter streamChanges(
-      Principal student,
-      @RequestParam(defaultValue = "") Set<Ref<Section>> seats,
-      @RequestParam(defaultValue = "") Set<Ref<Section>> waitlist) {
-    if (seats.size() + waitlist.size() > MAX_WATCH_COUNT) {
-      throw new ResponseStatusException(
-          HttpStatus.BAD_REQUEST, "a stream has at most " + MAX_WATCH_COUNT + " values");
-    }
+      Principal student, @RequestParam MultiValueMap<String, String> parameters) {
     String studentId = student.getName();
+    if (!studentId.equals(parameters.getFirst("student"))) {
+      throw new ResponseStatusException(HttpStatus.FORBIDDEN, "another student has signed in");
+    }
+    List<Ref<Section>> sections =
+        parameters.getOrDefault("section", List.of()).stream()
+            .map(sectionId -> Ref.of(Section.class, sectionId))
+            .toList();
+    if (sections.size() > MAX_SECTION_COUNT) {
+      throw new ResponseStatusException(
+          HttpStatus.BAD_REQUEST, "a stream has at most " + MAX_SECTION_COUNT + " sections");
+    }
     SseEmitter stream = new SseEmitter(STREAM_TIMEOUT.toMillis());
     List<Watch> watches = new ArrayList<>();
-    for (Ref<Section> section : seats) {
+    for (Ref<Section> section : sections) {
       watches.add(
           client.watch(
-              section,
-              Section::getSeats,
-              value -> sendEvent(stream, "seats", new SeatsEvent(section.getId(), value))));
-    }
-    for (Ref<Section> section : waitlist) {
-      // The other students' ids stay on the server.
+              section, Section::getSeats, value -> sendEvent(stream, "seats", section, value)));
       watches.add(
           client.watch(
               section,
@@ -62,16 +66,20 @@ class LiveController {
                   sendEvent(
                       stream,
                       "waitlist",
-                      WaitlistIndex.Candidacy.of(studentId, section.getId(), value))));
+                      section,
+                      new WaitlistSummary(
+                          value.offeredStudentIds().size(),
+                          WaitlistIndex.Candidacy.of(studentId, section.getId(), value)))));
     }
     stream.onTimeout(stream::complete);
     stream.onCompletion(() -> watches.forEach(Watch::close));
     return stream;
   }
 
-  private static void sendEvent(SseEmitter stream, String name, Object data) {
+  private static void sendEvent(
+      SseEmitter stream, String name, Ref<Section> section, Object value) {
     try {
-      stream.send(SseEmitter.event().name(name).data(data));
+      stream.send(SseEmitter.event().name(name).data(new SectionEvent(section.getId(), value)));
     } catch (IOException | IllegalStateException _) {
       // The page was closed. The stream's completion closes the watches.
     }

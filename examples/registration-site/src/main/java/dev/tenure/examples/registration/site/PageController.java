@@ -67,13 +67,13 @@ class PageController {
   @ResponseStatus(HttpStatus.SERVICE_UNAVAILABLE)
   String showOutage(Model model) {
     model.addAttribute("problem", "Registration is not available. Reload this page in a moment.");
-    return "problem";
+    return "error";
   }
 
   @ExceptionHandler(ContextNotFoundException.class)
   @ResponseStatus(HttpStatus.NOT_FOUND)
   String showMissingRecord(Model model) {
     model.addAttribute("problem", "The registrar has no record of you.");
-    return "problem";
+    return "error";
   }
 }

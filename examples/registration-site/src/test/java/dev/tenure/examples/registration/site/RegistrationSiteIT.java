@@ -1,42 +1,53 @@
 package dev.tenure.examples.registration.site;
 
+import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tenure.Ref;
 import dev.tenure.browser.HeadlessBrowser;
 import dev.tenure.client.TenureClient;
+import dev.tenure.examples.registration.Course;
+import dev.tenure.examples.registration.Department;
+import dev.tenure.examples.registration.Meeting;
 import dev.tenure.examples.registration.Section;
 import dev.tenure.examples.registration.Student;
+import dev.tenure.examples.registration.University;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WindowType;
 
-/** Two students use the site, started by its script, in real browsers. */
+/** Students use the site, started by its script, in real browsers. Each test has its own data. */
 class RegistrationSiteIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(70);
   private static final String SMALL = "75323";
   private static final String OTHER = "75324";
+  private static final String STALE_NOTICE = "#stale:not([hidden]) a";
+  private static final Ref<University> UNIVERSITY = Ref.of(University.class, "gullwing");
 
-  @TempDir Path directory;
+  @TempDir static Path directory;
+  @AutoClose private static TenureClient client;
+  private static Process script;
+  private static String siteUrl;
+
   @AutoClose private final HeadlessBrowser first = new HeadlessBrowser();
   @AutoClose private final HeadlessBrowser second = new HeadlessBrowser();
-  @AutoClose private TenureClient client;
-  private Process script;
-  private String siteUrl;
 
   @Test
   void studentsCompeteForTheLastSeat() throws Exception {
-    startSite();
     client.withRetries(TIMEOUT).call(Ref.of(Section.class, SMALL), Section::setCapacity, 1);
 
     signIn(first, "s0001", findPassword("s0000"));
@@ -75,20 +86,172 @@ class RegistrationSiteIT {
     assertThat(readSectionIds("s0000")).isEmpty();
   }
 
-  @AfterEach
-  void stopSite() throws InterruptedException {
+  @Test
+  void doubleClickDropsOneSection() throws Exception {
+    addSections("s0009", "double-a", "double-b");
+    enrollStudent("s0009", "double-a");
+    enrollStudent("s0009", "double-b");
+    signIn(first, "s0009", findPassword("s0009"));
+    // A stopped clock puts the clicks within one interval, however long the next page takes.
+    first.driver.executeCdpCommand(
+        "Page.addScriptToEvaluateOnNewDocument",
+        Map.of("source", "Date.now = () => Number(sessionStorage.timeMs ?? 0)"));
+    // The message of an action is shown before and after the drop, so only the rows move.
+    first.driver.get(siteUrl + "?query=73131");
+    clickAction(first, "#results", "ENROLL");
+    List<String> sectionIds = new ArrayList<>(readSectionIds("s0009"));
+    String row = "#schedule tr:first-child";
+    sectionIds.remove(
+        first.driver.findElement(By.cssSelector(row)).getDomAttribute("data-section"));
+
+    clickAction(first, row, "DROP");
+    first.driver.executeScript(
+        "addEventListener('submit', event => { event.preventDefault(); window.isSubmitted = true })");
+    first.clickElement(row + " button");
+    assertThat(first.driver.executeScript("return window.isSubmitted")).isNull();
+    assertThat(readSectionIds("s0009")).isNotEmpty().isEqualTo(sectionIds);
+
+    first.driver.executeScript("sessionStorage.timeMs = 500");
+    first.clickElement(row + " button");
+    assertThat(first.driver.executeScript("return window.isSubmitted")).isEqualTo(true);
+  }
+
+  @Test
+  void sevenVisiblePagesLoadAndStayCurrent() throws Exception {
+    addSections("s0003", "windows");
+    enrollStudent("s0003", "windows");
+    signIn(first, "s0003", findPassword("s0003"));
+    first.driver.manage().timeouts().pageLoadTimeout(TIMEOUT);
+    for (int index = 1; index < 7; index++) {
+      waitForTexts(first, "#schedule .seats", "1 of 1 seats taken");
+      first.driver.switchTo().newWindow(WindowType.WINDOW).get(siteUrl);
+    }
+    searchCourses(first, "csci-1100");
+
+    client.withRetries(TIMEOUT).call(Ref.of(Section.class, "windows"), Section::setCapacity, 2);
+    for (String window : first.driver.getWindowHandles()) {
+      first.driver.switchTo().window(window);
+      waitForTexts(first, "#schedule .seats", "1 of 2 seats taken");
+    }
+  }
+
+  @Test
+  void oldPageSaysThatItsSignInHasEnded() throws Exception {
+    addSections("s0004", "old-page");
+    enrollStudent("s0004", "old-page");
+    signIn(first, "s0004", findPassword("s0004"));
+    waitForTexts(first, "#schedule .seats", "1 of 1 seats taken");
+    assertThat(first.readTexts(STALE_NOTICE)).isEmpty();
+    String oldTab = first.driver.getWindowHandle();
+
+    first.driver.switchTo().newWindow(WindowType.TAB).get(siteUrl + "mistyped");
+    waitForTexts(first, ".failure", "There is no page at this address.");
+    submitPage(first, "#sign-out");
+    String newTab = first.driver.getWindowHandle();
+    first.driver.switchTo().window(oldTab);
+    waitForTexts(first, STALE_NOTICE, "Reload it, and sign in if asked.");
+
+    first.driver.switchTo().window(newTab);
+    signIn(first, "s0005", findPassword("s0005"));
+    first.driver.switchTo().window(oldTab);
+    assertThat(
+            first.driver.executeScript("return fetch('/live?student=s0004').then(r => r.status)"))
+        .isEqualTo(403L);
+    clickAction(first, "#schedule", "DROP");
+    waitForTexts(
+        first, ".failure", "This page is from an earlier sign-in, so nothing has changed.");
+    assertThat(readSectionIds("s0004")).containsExactly("old-page");
+  }
+
+  @Test
+  void offeredSeatIsShownAsReservedUntilTheOfferEnds() throws Exception {
+    addSections("s0006", "offered");
+    enrollStudent("s0006", "offered");
+    Ref<Section> section = Ref.of(Section.class, "offered");
+    TenureClient retrying = client.withRetries(TIMEOUT);
+    signIn(first, "s0006", findPassword("s0006"));
+    String waitingId = "s0005";
+    retrying.call(
+        UNIVERSITY,
+        University::joinWaitlist,
+        asContext(Ref.of(Student.class, waitingId)),
+        asContext(section));
+    retrying.call(section, Section::setCapacity, 2);
+    waitForTexts(first, "#schedule .seats.full", "1 of 2 seats taken, 1 reserved");
+
+    retrying.call(section, Section::leaveWaitlist, waitingId);
+    waitForTexts(first, "#schedule .seats:not(.full)", "1 of 2 seats taken");
+  }
+
+  @Test
+  void sectionIdMayContainUrlDelimiters() throws Exception {
+    String sectionId = "a/b;c%d,e&f";
+    addSections("s0008", sectionId);
+    enrollStudent("s0008", sectionId);
+    signIn(first, "s0008", findPassword("s0008"));
+    first.driver.get(siteUrl + "?query=no-such-course");
+    waitForTexts(first, ".seats", "1 of 1 seats taken");
+    clickAction(first, "#schedule", "DROP");
+    waitForTexts(first, "#message", "You have dropped section " + sectionId + ".");
+    assertThat(readSectionIds("s0008")).isEmpty();
+  }
+
+  @Test
+  void pageFitsANarrowScreen() throws Exception {
+    addSections("s0002", "narrow");
+    enrollStudent("s0002", "narrow");
+    first.driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    signIn(first, "s0002", findPassword("s0002"));
+    waitForTexts(first, "#schedule .seats", "1 of 1 seats taken");
+    assertThat((Long) first.driver.executeScript("return document.documentElement.scrollWidth"))
+        .isLessThanOrEqualTo(390);
+  }
+
+  /** Adds a course with one section of one seat for each id, in a department of the student. */
+  private static void addSections(String studentId, String... sectionIds) {
+    TenureClient retrying = client.withRetries(TIMEOUT);
+    String departmentId =
+        retrying
+            .call(Ref.of(Student.class, studentId), Student::getSchedule)
+            .departmentIds()
+            .getFirst();
+    for (String id : sectionIds) {
+      retrying.call(
+          Ref.of(Department.class, departmentId),
+          Department::addCourse,
+          new Course.Definition(id, "Seminar", 1, 10),
+          List.of(new Section.Definition(id, 1, new Meeting("", 0, 0))));
+    }
+  }
+
+  private static void enrollStudent(String studentId, String sectionId) {
+    client
+        .withRetries(TIMEOUT)
+        .call(
+            UNIVERSITY,
+            University::enroll,
+            asContext(Ref.of(Student.class, studentId)),
+            asContext(Ref.of(Section.class, sectionId)));
+  }
+
+  @AfterAll
+  static void stopSite() throws InterruptedException {
     if (script != null) {
       script.children().forEach(ProcessHandle::destroy);
       assertThat(script.waitFor(TIMEOUT)).isTrue();
     }
   }
 
-  private void startSite() throws IOException {
+  @BeforeAll
+  static void startSite() throws IOException {
     script =
         new ProcessBuilder(
                 System.getProperty("tenure.home") + "/examples/registration-site/run",
                 directory.toString(),
-                "--server.port=0")
+                "--server.port=0",
+                "--site.sample-students=s0002,s0003,s0004,s0005,s0006,s0008,s0009")
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("output").toFile())
             .start();
@@ -97,11 +260,11 @@ class RegistrationSiteIT {
     client = TenureClient.connect(directory.resolve("cluster/cluster.json"));
   }
 
-  private String readOutput() throws IOException {
+  private static String readOutput() throws IOException {
     return Files.readString(directory.resolve("output"));
   }
 
-  private String findInOutput(String regex) throws IOException {
+  private static String findInOutput(String regex) throws IOException {
     Matcher matcher = Pattern.compile(regex).matcher(readOutput());
     assertThat(matcher.find()).as(readOutput()).isTrue();
     return matcher.group(1);
@@ -151,13 +314,14 @@ class RegistrationSiteIT {
   /** Posts a form with the id and the CSRF token of the current page, and returns the next page. */
   private static String submitForm(HeadlessBrowser browser, String sectionId, String action) {
     String body =
-        "_csrf=%s&formId=%s&action=%s"
-            .formatted(readField(browser, "_csrf"), readField(browser, "formId"), action);
+        "_csrf=%s&formId=%s&section=%s&action=%s"
+            .formatted(
+                readField(browser, "_csrf"), readField(browser, "formId"), sectionId, action);
     browser.driver.manage().timeouts().scriptTimeout(TIMEOUT);
     return (String)
         browser.driver.executeScript(
             "return fetch(arguments[0], {method: 'POST', body: new URLSearchParams(arguments[1])}).then(page => page.text())",
-            "/sections/" + sectionId,
+            "/sections",
             body);
   }
 
