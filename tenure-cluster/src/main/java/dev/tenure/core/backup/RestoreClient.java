@@ -36,12 +36,13 @@ import org.jspecify.annotations.Nullable;
  * an interrupted run leaves each shard untouched, fenced or fully restored. A later run with the
  * same backup reloads the shards that have not served yet.
  *
- * <p>It adds the shards that the backup's cluster had added. A cluster with data is refused even if
- * some of its shards were recovered empty, but a shard that was recovered from a partly loaded
- * replica is reloaded.
+ * <p>The caller adds the shards that the backup's cluster had added. A cluster with data is refused
+ * even if some of its shards were recovered empty, but a shard that was recovered from a partly
+ * loaded replica is reloaded.
  */
 public final class RestoreClient {
   private static final int BATCH_BYTES = 256 << 10;
+  private static final String HAS_DATA_MESSAGE = "the cluster has data; restore into a new cluster";
 
   /** The records of a new cluster's own installation take a moment to be deleted. */
   private static final int MAX_INSPECTIONS = 10;
@@ -87,11 +88,7 @@ public final class RestoreClient {
   public BackupTokens restoreBackup(ClusterMap map, @Nullable Caller credentialsMarker)
       throws IOException {
     checkLayout(map);
-    inspectShards();
-    for (int count = 1; count < MAX_INSPECTIONS && hasOwnData(); count++) {
-      connection.sleepFor(INSPECTION_INTERVAL);
-      inspectShards();
-    }
+    inspectUntilEmpty(backup.getHeader().shardCount());
     fenceShards();
     do {
       sendSteps(Phase.LOADING, _ -> true);
@@ -101,6 +98,14 @@ public final class RestoreClient {
     sendSteps(Phase.RESTORED, _ -> true);
     requireNoEmptiedShards();
     return tokens;
+  }
+
+  /** Throws if an open shard has data. Changes nothing, so it can precede the adding of shards. */
+  public void requireNoData(ClusterMap map) throws IOException {
+    inspectUntilEmpty(map.shardLayout().openShardCount());
+    if (hasOwnData()) {
+      throw new IOException(HAS_DATA_MESSAGE);
+    }
   }
 
   private void checkLayout(ClusterMap map) throws IOException {
@@ -119,9 +124,17 @@ public final class RestoreClient {
     }
   }
 
-  private void inspectShards() throws IOException {
+  private void inspectUntilEmpty(int shardCount) throws IOException {
+    inspectShards(shardCount);
+    for (int count = 1; count < MAX_INSPECTIONS && hasOwnData(); count++) {
+      connection.sleepFor(INSPECTION_INTERVAL);
+      inspectShards(shardCount);
+    }
+  }
+
+  private void inspectShards(int shardCount) throws IOException {
     SortedMap<Integer, Message> commands = new TreeMap<>();
-    IntStream.range(0, backup.getHeader().shardCount())
+    IntStream.range(0, shardCount)
         .forEach(shard -> commands.put(shard, arguments -> arguments.writeInt(shard)));
     runCommand(RestoreTarget.INSPECT, commands);
     statuses
@@ -164,7 +177,7 @@ public final class RestoreClient {
     // Checked again, because an event may have committed between the inspection and the fence.
     if (hasOwnData()) {
       sendSteps(Phase.NONE, shard -> getPhase(shard) == Phase.FENCED);
-      throw new IOException("the cluster has data; restore into a new cluster");
+      throw new IOException(HAS_DATA_MESSAGE);
     }
   }
 

@@ -58,11 +58,11 @@ final class RestoreCommand implements Callable<Integer> {
     }
     long startNs = System.nanoTime();
     try (AdminSession session = ClusterOption.openAdminSession(descriptorFile)) {
-      ClusterMap map = addMissingShards(session, backup.getHeader());
+      RestoreClient client =
+          new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong());
+      ClusterMap map = addMissingShards(session, client, backup.getHeader());
       Caller marker = TokensCommand.createCredentialsMarker(ClusterDescriptor.read(descriptorFile));
-      BackupTokens tokens =
-          new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong())
-              .restoreBackup(map, marker);
+      BackupTokens tokens = client.restoreBackup(map, marker);
       printTokenAdvice(tokens, marker);
       Deployments.loadStoredVersion(session);
       IndexUpdate.verifyIndexes(descriptorFile, session, map.activeVersion());
@@ -77,13 +77,15 @@ final class RestoreCommand implements Callable<Integer> {
    * Repeats the growth of the backup's cluster, unless the restore must fail for its founding.
    * Returns the resulting map, which the session's own can lag by seconds.
    */
-  private static ClusterMap addMissingShards(AdminSession session, BackupHeader header)
-      throws IOException {
+  private static ClusterMap addMissingShards(
+      AdminSession session, RestoreClient client, BackupHeader header) throws IOException {
     ClusterMap map = session.awaitMap();
     if (map.policy() == header.policy()
         && map.shardLayout().hashShardCount() == header.shardLayout().hashShardCount()
         && map.shardLayout().openShardCount() < header.shardCount()
         && map.getShardCount() <= header.shardCount()) {
+      // Shards cannot be removed again.
+      client.requireNoData(map);
       return new ClusterOperator(session).addShards(header.shardCount(), GROWTH_TIMEOUT);
     }
     return map;

@@ -14,11 +14,13 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
-/** A backup of another application is restored onto four nodes, one of which stores no replica. */
+/** Restores a backup of another application. */
 class RestoredVersionIT {
   @TempDir Path directory;
 
+  /** One of the four nodes stores no replica. */
   @Test
   void everyNodeConvertsWithTheRestoredVersion() throws Exception {
     try (LocalCluster original =
@@ -47,6 +49,31 @@ class RestoredVersionIT {
                     .body())
             .contains("\"balance\":" + balance + ",", "\"version\":2");
       }
+    }
+  }
+
+  @Test
+  void refusedRestoreAddsNoShards() throws Exception {
+    try (LocalCluster _ = startCluster("original", 1, dev.tenure.server.http.second.Ledger.class)) {
+      Launcher.runCommand(directory, 0, "add-shards --total 3 --cluster original/cluster.json");
+      Launcher.runCommand(
+          directory, 0, "backup grown.backup --max-pause-ms 1000 --cluster original/cluster.json");
+    }
+    try (LocalCluster target = startCluster("target", 1, Ledger.class);
+        ClusterHttpClient client = new ClusterHttpClient(target)) {
+      assertThat(client.sendEvent(target.getNode(0), "Ledger", "[\"l\"]", null).statusCode())
+          .isEqualTo(200);
+
+      assertThat(
+              Launcher.runCommand(
+                  directory, 1, "restore grown.backup --cluster target/cluster.json"))
+          .contains("the cluster has data");
+
+      String status =
+          Launcher.runCommand(directory, 0, "status --json --cluster target/cluster.json");
+      assertThat(JsonMapper.shared().readTree(status).get("shards").valueStream())
+          .filteredOn(shard -> shard.get("id").asInt() >= 0)
+          .hasSize(1);
     }
   }
 
