@@ -8,7 +8,6 @@ import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
-import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
@@ -17,8 +16,6 @@ import org.springframework.context.annotation.Configuration;
 @AutoConfiguration
 @EnableConfigurationProperties(TenureProperties.class)
 public class TenureAutoConfiguration {
-  private static final String HEALTH_PROPERTY = "management.health.tenure.enabled";
-
   @Bean("tenureClient")
   @ConditionalOnMissingBean
   TenureClient createClient(
@@ -45,7 +42,8 @@ public class TenureAutoConfiguration {
 
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(name = "org.springframework.boot.actuate.health.HealthIndicator")
-  @ConditionalOnProperty(name = HEALTH_PROPERTY, matchIfMissing = true)
+  @org.springframework.boot.actuate.autoconfigure.health.ConditionalOnEnabledHealthIndicator(
+      "tenure")
   static class Boot3HealthConfiguration {
     @Bean("tenureHealthIndicator")
     org.springframework.boot.actuate.health.HealthIndicator createIndicator(TenureClient client) {
@@ -60,7 +58,8 @@ public class TenureAutoConfiguration {
 
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(name = "org.springframework.boot.health.contributor.HealthIndicator")
-  @ConditionalOnProperty(name = HEALTH_PROPERTY, matchIfMissing = true)
+  @org.springframework.boot.health.autoconfigure.contributor.ConditionalOnEnabledHealthIndicator(
+      "tenure")
   static class Boot4HealthConfiguration {
     @Bean("tenureHealthIndicator")
     org.springframework.boot.health.contributor.HealthIndicator createIndicator(

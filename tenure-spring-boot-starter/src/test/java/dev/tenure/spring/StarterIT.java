@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.SpringBootVersion;
+import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 
 /** Runs {@link BankService} against a real node. Two modules run this, on Boot 3.5 and on 4. */
@@ -78,6 +79,29 @@ class StarterIT {
                 "--logging.level.root=off",
                 "--spring.main.web-application-type=none"))
         .hasRootCauseMessage("set the property tenure.seeds or tenure.cluster-file");
+  }
+
+  @Test
+  void healthIndicatorFollowsTheDefaultAndItsOwnProperty() throws Exception {
+    writeApplicationJar();
+    startCluster();
+    runClusterCommand("stop");
+    String defaultsOff = "--management.health.defaults.enabled=false";
+    assertThat(hasHealthIndicator(defaultsOff)).isFalse();
+    assertThat(hasHealthIndicator(defaultsOff, "--management.health.tenure.enabled=true")).isTrue();
+    assertThat(hasHealthIndicator("--management.health.tenure.enabled=false")).isFalse();
+  }
+
+  private boolean hasHealthIndicator(String... arguments) {
+    try (ConfigurableApplicationContext service =
+        new SpringApplicationBuilder(BankService.class)
+            .properties(
+                "logging.level.root=warn",
+                "spring.main.web-application-type=none",
+                "tenure.cluster-file=" + directory.resolve("data/cluster.json"))
+            .run(arguments)) {
+      return service.containsBean("tenureHealthIndicator");
+    }
   }
 
   private void writeApplicationJar() throws IOException {
