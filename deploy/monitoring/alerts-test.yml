@@ -71,6 +71,18 @@ tests:
           - { labels: '{alertname="TenureStorageFull", job="tenure"}', value: 1 }
           - { labels: '{alertname="TenureStorageLow", job="tenure"}', value: 1 }
 
+  - name: damage that is found at startup, until the next restart
+    interval: 1m
+    input_series:
+      - { series: 'tenure_log_damage_found_total{job="tenure", instance="n1"}', values: "_x5 1x9 stale" }
+      - { series: 'tenure_replication_snapshots_unreadable_total{job="tenure", instance="n2"}', values: "1x14 stale" }
+      - { series: 'tenure_log_damage_found_total{job="tenure-b", instance="n1"}', values: "0x30" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="TenureReplicaDamaged", job="tenure"}', value: 2 }]
+      - { expr: *firing, eval_time: 20m, exp_samples: [] }
+
   - name: a backup at hour 10 counts for 26 hours, although its node restarts at hour 12
     interval: 4m
     input_series:

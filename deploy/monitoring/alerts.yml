@@ -65,6 +65,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found a damaged file. It repairs it from other replicas; check the disk."
+      - alert: TenureReplicaDamaged
+        # A node counts these at startup, before its first scrape, so increase() would see no rise.
+        expr: tenure_log_damage_found_total > 0 or tenure_replication_snapshots_unreadable_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged log or snapshot. Check the disk; once the node is ready, a restart clears this alert."
       - alert: TenureBackupOld
         # A restart resets the gauge, so the rule takes the latest time from its history.
         expr: time() - max by (job) (max_over_time(tenure_backup_last_time_seconds[26h])) > 26 * 3600

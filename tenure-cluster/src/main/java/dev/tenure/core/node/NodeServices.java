@@ -35,6 +35,8 @@ final class NodeServices implements ReplicationHost.Listener {
           "reply.refused",
           "routing.no_majority_replies",
           "disk.damaged_files",
+          "log.damage_found",
+          "replication.snapshots_unreadable",
           "outbox.refused_events");
 
   private final RoutingService routing;
