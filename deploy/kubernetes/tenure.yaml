@@ -11,6 +11,15 @@ spec:
     - { name: cluster, port: 7400 }
     - { name: https, port: 7401 }
 ---
+# For HTTPS callers, who must reach only ready nodes.
+apiVersion: v1
+kind: Service
+metadata: { name: api, namespace: tenure }
+spec:
+  selector: { app: tenure }
+  ports:
+    - { name: https, port: 7401 }
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: { name: tenure, namespace: tenure }
@@ -24,9 +33,11 @@ metadata: { name: tenure, namespace: tenure }
 spec:
   serviceName: nodes
   replicas: 3
-  # No node is ready alone, at the founding or after a power loss. Updates still go one at a time.
+  # No node is ready alone, at the founding or after a power loss.
   podManagementPolicy: Parallel
-  minReadySeconds: 15
+  # A RollingUpdate of parallel pods deletes one even while another is down, and ignores the
+  # disruption budget, so a shard could lose its majority. docs/deployment.md has the restart.
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: tenure } }
   template:
     metadata: { labels: { app: tenure } }
@@ -57,13 +68,15 @@ spec:
           ports:
             - { name: cluster, containerPort: 7400 }
             - { name: https, containerPort: 7401 }
-          # The node sizes its heap and its loops by the limits.
+          # The node sizes its heap and its loops by the limits. Equal requests and whole CPUs let
+          # the kubelet's static CPU manager policy assign cores, which avoids throttling.
           resources:
             requests: { cpu: "4", memory: 8Gi }
             limits: { cpu: "4", memory: 8Gi }
           startupProbe:
             httpGet: { path: /health, port: https, scheme: HTTPS }
             periodSeconds: 2
+            timeoutSeconds: 6
             failureThreshold: 60
           livenessProbe:
             httpGet: { path: /health, port: https, scheme: HTTPS }
