@@ -27,14 +27,17 @@ Each row reverts the product code of one fix, and runs the seeds 2000 to 2099. W
 
 | reverted fix | first failing seed | failing seeds | how it showed |
 | --- | --- | --- | --- |
-| [Assumed counter](bugs/assumed-counter-overflows-int.md) (bb50ba07, `HandedRuns` and `ContextFields`) | 2075 | 2 | No serial order has the answers of the orders on a stock of 2,147,483,598 |
-| [Unclaimed header](bugs/unclaimed-cached-header.md) (bb50ba07, the rest of `tenure-runtime`) | 2011 | 27 | A call of an existing account is rejected as absent |
-| [Index states](index-states.md) (c15c0647) | 2000 | 84 | Most, like 2000, show only the earlier form of a refusal or a failed build. In 23, first 2002, a look-up returns other contexts |
-| [Resumed migration](bugs/resumed-migration-runs-twice.md) (9490b9cd) | 2001 | 44 | An account is charged twice |
-| [Reading a stored value](bugs/record-constructor-changes-stored-value.md) (51409543) | 2015 | 10 | A message's 0 is delivered as 5 |
-| [Checking timers and backlogs](class-changes-and-stored-values.md) (e5a5fad7) | 2052 | 4 | A pending timer's amount would be 0. In 2075 a message's 4 is delivered as 4616189618054758400 |
+| [Assumed counter](bugs/assumed-counter-overflows-int.md) (bb50ba07, `HandedRuns` and `ContextFields`) | 2009 | 3 | No serial order has the answers of the orders on a stock of -2,147,483,512 |
+| [Unclaimed header](bugs/unclaimed-cached-header.md) (bb50ba07, the rest of `tenure-runtime`) | 2002 | 24 | A call of an existing account is rejected as absent |
+| [Index states](index-states.md) (c15c0647) | 2000 | 84 | Most, like 2000, show only the earlier form of a refusal or a failed build. In 22, first 2005, a look-up returns the wrong contexts |
+| [Resumed migration](bugs/resumed-migration-runs-twice.md) (9490b9cd) | 2000 | 43 | An account is charged twice |
+| [Reading a stored value](bugs/record-constructor-changes-stored-value.md) (51409543) | 2021 | 8 | A timer's 0 arrives as 5 |
+| [Checking timers and backlogs](class-changes-and-stored-values.md) (e5a5fad7) | 2003 | 5 | A pending timer's amount would be 0 |
 
-The seeds of CI therefore find neither the first nor the last, which have tests of their own.
+Without a revert all 100 seeds pass. Any change of the test or the protocol changes which seeds fail.
+
+A whole revert hid two gaps, which the removal of single lines showed. In 150 seeds the model noticed neither an unclaimed layout mask nor a uniqueness check on an incomplete index.
+With events that aim at those, 38 of 560 seeds found the first, and 24 of 100 the second.
 
 ## What it found
 
@@ -45,7 +48,7 @@ The seeds of CI therefore find neither the first nor the last, which have tests 
 ## Cost
 
 The first form took 0.58 CPU-seconds a seed, of which the deployment check had 58%. `ParameterOrderCheck` alone had 32%, since it is quadratic in a class's public methods.
-The application therefore has one method for its reads and one for its writes. A run of 2,000 seeds takes 0.38 CPU-seconds a seed on a busy machine, JIT compilation included.
+The application therefore has one method for its reads and one for its writes. A run of 5,000 seeds takes 0.3 CPU-seconds a seed, JIT compilation included.
 
 ## Wrong guesses
 

@@ -62,10 +62,6 @@ final class AccountModel {
     return field == IndexedField.EMAIL ? email : Long.valueOf(code);
   }
 
-  String describeCoupons() {
-    return hasCoupons ? "[]" : "null";
-  }
-
   String describeState(VersionTraits traits) {
     return "%s %s %s %s %s %s %s %s %s %s"
         .formatted(
@@ -75,7 +71,7 @@ final class AccountModel {
             traits.hasFlag(Flag.NOTE_FIELD) ? note : "-",
             traits.hasFlag(Flag.BONUS_FIELD) ? bonus : "-",
             feeCount,
-            describeCoupons(),
+            hasCoupons ? "[]" : null,
             limit == null ? null : traits.getLayout(RecordUse.LIMIT).describeValue(limit),
             cardIds,
             refunds.stream().sorted().toList());

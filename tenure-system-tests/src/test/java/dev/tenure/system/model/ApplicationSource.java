@@ -95,7 +95,7 @@ final class ApplicationSource {
         }
         public String useCard(Card card, boolean isAttached) {
           if (isAttached) { cards.put(card.id, card); }
-          return ++card.useCount + " " + coupons;
+          return ++card.useCount + " " + (coupons != null);
         }
         String getKind() { return "plain"; }
         private static String findIds(String field, Object value) {
@@ -109,6 +109,8 @@ final class ApplicationSource {
       @Context class Card {
         @Id final String id;
         int useCount;
+        // A recursive deletion reads the members of a card only if it can have any.
+        Buyer holder;
         public Card(String id) { this.id = id; }
         public String delete() { Tenure.deleteContext(this); return ""; }
       }

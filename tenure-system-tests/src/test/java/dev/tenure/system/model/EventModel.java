@@ -161,7 +161,7 @@ final class EventModel {
       account.cardIds.add(text);
     }
     return account.cardIds.contains(text)
-        ? model.useCountsByCardId.merge(text, 1, Integer::sum) + " " + account.describeCoupons()
+        ? model.useCountsByCardId.merge(text, 1, Integer::sum) + " " + account.hasCoupons
         : OWNERSHIP;
   }
 

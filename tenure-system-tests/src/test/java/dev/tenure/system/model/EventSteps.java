@@ -26,6 +26,9 @@ final class EventSteps {
                   Kind.CREATE_PREMIUM,
                   Kind.CREATE_CARD,
                   Kind.ATTACH_CARD,
+                  Kind.USE_CARD,
+                  Kind.USE_CARD,
+                  Kind.SET_COUPONS,
                   Kind.SET_EMAIL,
                   Kind.FIND_ACCOUNT,
                   Kind.FIND_ACCOUNT,
@@ -56,7 +59,15 @@ final class EventSteps {
             || ids.isEmpty()
             || run.drawChance(10);
     String id = isAnyId ? Event.drawAccountId(run.random) : run.drawElement(ids);
-    runEvent(Event.drawEvent(kind, id, run.random));
+    Event event = Event.drawEvent(kind, id, run.random);
+    AccountModel account = run.model.accounts.get(id);
+    if (kind == Kind.USE_CARD
+        && account != null
+        && !account.cardIds.isEmpty()
+        && !run.drawChance(8)) {
+      event = new Event(kind, id, run.drawElement(List.copyOf(account.cardIds)), 0);
+    }
+    runEvent(event);
   }
 
   /** Repeats a call with its idempotency key, which must return its first answer, and not run. */

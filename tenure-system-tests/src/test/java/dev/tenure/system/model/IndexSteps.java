@@ -28,6 +28,13 @@ final class IndexSteps {
   /** Runs events before the update, and sometimes between its rounds, or interrupts it. */
   void updateIndexesBesideEvents() throws IOException {
     events.runRandomEvents(run.random.nextInt(6));
+    for (IndexedField field : IndexedField.values()) {
+      // A duplicate is likeliest to commit while its index may be incomplete.
+      for (int count = 0; count < 3 && run.model.unbuiltIndexes.contains(field); count++) {
+        events.runRandomEvent(
+            field == IndexedField.EMAIL ? Event.Kind.SET_EMAIL : Event.Kind.SET_CODE);
+      }
+    }
     if (run.drawChance(3)) {
       events.auditState();
     }
