@@ -63,3 +63,6 @@ The sum is read only by a share that is over a quarter full. Large reads, pinned
 
 That alone did not help: the next dump still had 35 MiB in runs. A run is charged the lesser of its allocation and the growth of the old generation, and a full old generation cannot grow.
 Once a collection leaves it 85% full, runs are charged their allocation in deciding which of them start again.
+
+**Below the limits.** `opening` at a tenth of its catalog and 10,000 requests/s, on three nodes and four cores of a machine with a load average of 50 to 70: nothing was refused with the default heap.
+With heaps of 160 MiB and 24 shards the admission queue refused 784 to 12,244 requests in four runs, and 1,835 in one run of the previous version. None was refused for memory, and in two runs with a probe the share of running events never held a request back. The runs are too noisy to compare the versions' speed.

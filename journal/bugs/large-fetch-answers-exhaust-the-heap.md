@@ -11,3 +11,6 @@
 **Cost.** A fetch of 8 MiB takes 16 round trips.
 
 **Tests.** `SliceReaderTest.largeValuesAreDividedAmongAnswers`, `MixedLoadIT`.
+
+**Still open.** No node exited in seven runs of the tester's load, but in four of them 3 to 7 of the reads were `unknown`, on a machine with a load average of 45 to 85.
+The load exceeds the nodes' CPU: in one profile, 90% of the samples were workers computing SHA-256 over the values that they had read, and in another run full collections took up to a fifth of the time.
