@@ -1,5 +1,7 @@
 package dev.tenure.system.issues;
 
+import dev.tenure.client.Outcome;
+import java.time.Instant;
 import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -61,6 +63,10 @@ class FailedShardIssueTest {
       return members.getFirst().count;
     }
 
+    public void incrementMemberAt(int index) {
+      members.get(index).count++;
+    }
+
     public void incrementMember() {
       members.getFirst().count++;
     }
@@ -112,6 +118,41 @@ class FailedShardIssueTest {
     client.call(member, Tally::incrementCount);
 
     assertThat(client.call(member, Tally::getCount)).isOne();
+  }
+
+  @Test
+  void exclusiveEventCommitsBesideOrdinaryOnesThatNeedTheFailedShard() {
+    assertExclusiveEventCommitsBeside(client);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the delay of the healthy event")
+  void exclusiveEventCommitsBesideExclusiveOnesThatNeedTheFailedShard() {
+    assertExclusiveEventCommitsBeside(client.withExclusiveAdmission());
+  }
+
+  private void assertExclusiveEventCommitsBeside(TenureClient failingClient) {
+    int rootShard = cluster.findHomeShard(member);
+    Ref<Tally> root = createTally(shard -> isHealthy(shard) && shard != rootShard);
+    client.call(root, Tally::addMember, asContext(owner));
+    client.call(root, Tally::addMember, asContext(member));
+    client.call(root, Tally::incrementMemberAt, 0);
+    cluster.runUntilSettled();
+    lostNodes.forEach(SimulatedNode::crash);
+    cluster.runFor(Duration.ofSeconds(5));
+    for (int count = 0; count < 40; count++) {
+      var _ = failingClient.submit(root, Tally::incrementMemberAt, 0);
+      cluster.runFor(Duration.ofMillis(50));
+    }
+
+    Instant startTime = cluster.getTime();
+    Outcome<?> outcome =
+        cluster.await(client.withExclusiveAdmission().submit(root, Tally::incrementMemberAt, 1));
+
+    assertThat(Duration.between(startTime, cluster.getTime()))
+        .as("the delay of the healthy event, in simulated time")
+        .isLessThan(Duration.ofSeconds(1));
+    assertThat(outcome).isInstanceOf(Outcome.Committed.class);
   }
 
   /** An idempotency key selects the coordinator just as {@code withShard} does. */

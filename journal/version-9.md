@@ -1,0 +1,19 @@
+# Version 9
+
+## Problem
+The bug fixes after 3c12e536 need a few new formats, and a cluster of version 8 must upgrade without a stop. No code of a shard or a run could see the active version.
+
+## Decisions
+- `EventInput` carries the active version of the coordinator's map. A plan is replicated and its run is not, so one node's view suffices.
+- **Version 7 stays supported.** The manual had announced its end with version 9. But raising the oldest version would only have added a refusal: every gate of version 8 is still needed for the maps that are not finalized. CI upgrades from the real 3c12e536 only.
+- Most fixes need no gate, because the decoders of version 8 ignore trailing bytes. That was checked for each by reading, and only some ran against the old build.
+
+| gated on version 9 | appended, and ignored by version 8 |
+| --- | --- |
+| The states of indexes, their repair steps, and format 5 of the version history | The descriptor's section on queued values |
+| The units of revoked tokens, system events 40 and 41, and `revoke-tokens` | An outcome's required roles and alias hashes; a handed run's roles |
+| The mark of a call's named class | A request's class id; an inspection's tokens; a report's restore flag |
+| The commands that repair subscriptions | A creation's complete subscription |
+
+## Cost
+Until finalization, the fixes in the left column do not apply. [Upgrading](../docs/upgrading.md) lists them.
