@@ -1,7 +1,5 @@
 package dev.tenure.system.issues;
 
-import dev.tenure.client.Outcome;
-import java.time.Instant;
 import static dev.tenure.client.TenureClient.asContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +8,14 @@ import dev.tenure.Id;
 import dev.tenure.Ref;
 import dev.tenure.Tenure;
 import dev.tenure.Timer;
+import dev.tenure.client.Outcome;
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.commit.ShardMessage;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
