@@ -7,6 +7,6 @@
 **Fix.** Before the recovered shards serve, `RecoveryClient` makes every index incomplete on every hash shard. `recover` then repairs the indexes in place, and lists the duplicates that the loss has caused. A build that began before the recovery cannot complete.
 
 **Cost.** Look-ups and unique values are refused from the end of the reconciliation until the repair has read every entry and indexed context.
-During an unfinished upgrade to version 9 nothing can be recorded, so the repair waits for the finalization, and `recover` says so.
+During an unfinished upgrade to version 9, [the repair has another last step](recovery-before-finalization-leaves-wrong-index.md).
 
 **Tests.** `IndexDeploymentTest.forcedRecoveryMakesTheIndexIncompleteUntilItIsRepaired` and `buildThatSpansARecoveryDoesNotComplete`.

@@ -68,7 +68,11 @@ public class AdminConnection implements ClusterConnection {
   public void reconcileShards(Damage.Listener listener) {
     try {
       new RecoveryClient(
-              this, cluster.getMap(), cluster.getSimulation().splitRandom().nextLong(), listener)
+              this,
+              cluster.getMap(),
+              /* invalidatesIndexes= */ true,
+              cluster.getSimulation().splitRandom().nextLong(),
+              listener)
           .reconcileShards();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -39,17 +39,29 @@ public final class RecoveryClient {
   private final ClusterConnection connection;
   private final ShardLayout layout;
   private final int activeVersion;
+  private final boolean invalidatesIndexes;
   private final long runId;
   private final Damage.Listener listener;
   private final Set<ContextKey> lostContexts = new HashSet<>();
   private final Set<Finding> reportedFindings = new HashSet<>();
 
-  /** {@code runId} is a random number that distinguishes this run from others. */
+  /**
+   * Creates a client for one run.
+   *
+   * @param invalidatesIndexes whether every node can refuse and repair an index by its {@link
+   *     IndexStates}
+   * @param runId a random number that distinguishes this run from others
+   */
   public RecoveryClient(
-      ClusterConnection connection, ClusterMap map, long runId, Damage.Listener listener) {
+      ClusterConnection connection,
+      ClusterMap map,
+      boolean invalidatesIndexes,
+      long runId,
+      Damage.Listener listener) {
     this.connection = connection;
     this.layout = map.shardLayout();
     this.activeVersion = map.activeVersion();
+    this.invalidatesIndexes = invalidatesIndexes;
     this.runId = runId;
     this.listener = listener;
   }
@@ -98,7 +110,7 @@ public final class RecoveryClient {
     ShareAudit.reportSplitCounters(session, listener);
     new DirectoryRepair(session, runId, this::recordDamage).repairDirectory();
     new OwnershipAudit(session, runId, lostContexts).reportBrokenEdges(listener);
-    if (activeVersion >= IndexStates.MIN_ACTIVE_VERSION) {
+    if (invalidatesIndexes) {
       invalidateIndexes(session);
     }
     RecoverySession.runCommand(

@@ -48,7 +48,10 @@ final class IndexMaintenance {
   byte[] performStep() {
     ByteWriter result = new ByteWriter();
     switch (step.kind()) {
-      case LIST_INCOMPLETE -> result.writeList(listIncomplete(), Build::writeTo);
+      case LIST_INCOMPLETE ->
+          result
+              .writeList(listIncomplete(), Build::writeTo)
+              .writeBoolean(IndexStates.readAtShard(transaction, ownShard).wasRecovered());
       case ADD_ENTRIES -> result.writeList(addEntries(), Duplicate::writeTo);
       case COMPLETE -> selectedIndexes.forEach(this::markComplete);
       case ERASE_FORMER -> result.writeBoolean(eraseFormerUnits());
@@ -60,6 +63,7 @@ final class IndexMaintenance {
           result.writeBoolean(selectedIndexes.stream().anyMatch(this::eraseIfIncomplete));
       case RECORD_COMPLETE -> recordBuilds(/* isVerified= */ false);
       case RECORD_VERIFIED -> recordBuilds(/* isVerified= */ true);
+      case COMPLETE_REPAIR -> completeRepair();
     }
     return result.toByteArray();
   }
@@ -97,15 +101,28 @@ final class IndexMaintenance {
             Build::writeTo);
   }
 
+  private void completeRepair() {
+    readUnchangedStates()
+        .keySet()
+        .forEach(shard -> IndexStates.EMPTY.writeAtShard(transaction, shard));
+    selectedIndexes.forEach(this::markComplete);
+  }
+
   private void recordBuilds(boolean isVerified) {
+    List<Build> builds = selectedIndexes.stream().map(StoredIndex::build).toList();
+    readUnchangedStates()
+        .forEach((shard, states) ->
+            states.withBuilds(builds, isVerified).writeAtShard(transaction, shard));
+  }
+
+  /** Returns the states by shard, and throws unless they have the step's generation. */
+  private Map<Integer, IndexStates> readUnchangedStates() {
     Map<Integer, IndexStates> statesByShard = IndexStates.readAtAllShards(transaction);
     if (sumGenerations(statesByShard.values()) != step.generation()) {
       throw new IllegalStateException(
           "a recovery or another deployment has changed the indexes during their build");
     }
-    List<Build> builds = selectedIndexes.stream().map(StoredIndex::build).toList();
-    statesByShard.forEach(
-        (shard, states) -> states.withBuilds(builds, isVerified).writeAtShard(transaction, shard));
+    return statesByShard;
   }
 
   private static long sumGenerations(Collection<IndexStates> allStates) {

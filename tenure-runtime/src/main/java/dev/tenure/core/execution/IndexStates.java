@@ -29,14 +29,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record IndexStates(
     long generation, boolean wasRecovered, Map<Build, Boolean> isVerifiedByBuild) {
-  /** The first active version that stores this unit. */
+  /**
+   * The first active version that keeps this unit. Below it, the unit exists only from a forced
+   * recovery until its repair, and earlier builds ignore it.
+   */
   public static final int MIN_ACTIVE_VERSION = ClusterVersion.VERSION_9;
 
   @SuppressWarnings("MutablePublicArray")
   public static final byte[] KEY = UnitKeys.createFieldKey(1);
 
   private static final byte[] END_KEY = UnitKeys.getSuccessor(KEY);
-  private static final IndexStates EMPTY = new IndexStates(0, false, Map.of());
+  static final IndexStates EMPTY = new IndexStates(0, false, Map.of());
 
   /** Returns the states after a forced recovery, in which no index is complete. */
   public static IndexStates ofRecovery(long generation) {

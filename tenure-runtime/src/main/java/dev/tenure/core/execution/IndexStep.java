@@ -20,7 +20,10 @@ public record IndexStep(
     implements Message {
   /** What the step does. */
   public enum Kind {
-    /** Returns the list of the {@link Build}s that are not complete. */
+    /**
+     * Returns the list of the {@link Build}s that are not complete, and {@link
+     * IndexStates#wasRecovered}, which an earlier release omits.
+     */
     LIST_INCOMPLETE,
     /**
      * Adds the contexts' entries to the indexes, and returns a list of {@link Duplicate}s. An
@@ -42,9 +45,11 @@ public record IndexStep(
     ERASE_INCOMPLETE,
     /** Records the indexes as complete, although they have duplicates. */
     RECORD_COMPLETE,
-    RECORD_VERIFIED;
+    RECORD_VERIFIED,
+    /** Like {@link #COMPLETE}, and deletes the {@link IndexStates} of a forced recovery. */
+    COMPLETE_REPAIR;
 
-    /** Returns whether the kind needs {@link IndexStates#MIN_ACTIVE_VERSION}. */
+    /** Returns whether the kind needs a build of {@link IndexStates#MIN_ACTIVE_VERSION}. */
     boolean usesStates() {
       return compareTo(ERASE_FORMER) > 0;
     }

@@ -36,10 +36,6 @@ final class IndexUpdate {
   /** Like {@link #updateIndexes}, for a command that has not caused the duplicates. */
   static void repairIndexes(Path descriptorFile, AdminSession session, int activeVersion)
       throws IOException {
-    if (activeVersion < IndexStates.MIN_ACTIVE_VERSION) {
-      System.out.println("No index is verified until 'tenure upgrade finalize'.");
-      return;
-    }
     long duplicateCount = updateIndexes(descriptorFile, session, activeVersion);
     if (duplicateCount > 0) {
       System.out.println("Warning: " + describeDuplicates(duplicateCount));
@@ -50,6 +46,10 @@ final class IndexUpdate {
    * Like {@link #repairIndexes}, for indexes that serve meanwhile, so that a failure only warns.
    */
   static void verifyIndexes(Path descriptorFile, AdminSession session, int activeVersion) {
+    if (activeVersion < IndexStates.MIN_ACTIVE_VERSION) {
+      System.out.println("No index is verified until 'tenure upgrade finalize'.");
+      return;
+    }
     try {
       repairIndexes(descriptorFile, session, activeVersion);
     } catch (IOException e) {

@@ -1,6 +1,7 @@
 package dev.tenure.server.cli;
 
 import dev.tenure.core.environment.Address;
+import dev.tenure.core.execution.IndexStates;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.placement.ReplicaReport;
 import dev.tenure.core.recovery.RecoveryClient;
@@ -141,9 +142,13 @@ final class RecoverCommand implements Callable<Integer> {
       System.out.println("No recovered shard serves until every shard has a leader.");
       return;
     }
+    boolean canRepairIndexes =
+        status.nodes().values().stream()
+            .allMatch(node -> node.getSupportedVersion() >= IndexStates.MIN_ACTIVE_VERSION);
     new RecoveryClient(
             new SessionConnection(session),
             status.map(),
+            canRepairIndexes,
             new SecureRandom().nextLong(),
             (damage, contexts, id, omittedCount) ->
                 damage
@@ -152,7 +157,12 @@ final class RecoverCommand implements Callable<Integer> {
         .reconcileShards();
     Deployments.loadStoredVersion(session);
     System.out.println("Every recovered shard is reconciled with the others, and serves.");
-    IndexUpdate.repairIndexes(cluster.descriptorFile, session, status.map().activeVersion());
+    if (canRepairIndexes) {
+      IndexUpdate.repairIndexes(cluster.descriptorFile, session, status.map().activeVersion());
+    } else {
+      System.out.println(
+          "Warning: a node runs the previous build, so no index was rebuilt, and look-ups may be wrong. Deploy without each @Indexed, and then with it.");
+    }
   }
 
   /** Names the shards without a leader, including the metadata group, but not {@code excluded}. */

@@ -91,16 +91,27 @@ public final class IndexBuilder {
    */
   public long updateIndexes() throws IOException {
     eraseUnits(IndexStep.of(Kind.ERASE_FORMER, List.of()));
-    ByteReader listing =
-        runStep(IndexStep.of(hasStates ? Kind.LIST_UNVERIFIED : Kind.LIST_INCOMPLETE, List.of()));
-    long generation = hasStates ? listing.readLong() : 0;
+    if (!hasStates) {
+      ByteReader listing = runStep(IndexStep.of(Kind.LIST_INCOMPLETE, List.of()));
+      List<Build> builds = listing.readList(Build::readFrom);
+      boolean wasRecovered = listing.hasRemaining() && listing.readBoolean();
+      if (!wasRecovered) {
+        if (!builds.isEmpty()) {
+          addEntries(builds);
+          runStep(IndexStep.of(Kind.COMPLETE, builds));
+        }
+        return duplicates.size();
+      }
+    }
+    ByteReader listing = runStep(IndexStep.of(Kind.LIST_UNVERIFIED, List.of()));
+    long generation = listing.readLong();
     List<Build> builds = listing.readList(Build::readFrom);
-    if (builds.isEmpty()) {
-      return 0;
-    } else if (!hasStates) {
-      addEntries(builds);
-      runStep(IndexStep.of(Kind.COMPLETE, builds));
+    if (!hasStates) {
+      repairEntries(builds);
+      runStep(IndexStep.of(Kind.COMPLETE_REPAIR, builds).withGeneration(generation));
       return duplicates.size();
+    } else if (builds.isEmpty()) {
+      return 0;
     }
     try {
       verifyIndexes(builds, generation);
@@ -114,11 +125,15 @@ public final class IndexBuilder {
     return duplicates.size();
   }
 
-  private void verifyIndexes(List<Build> builds, long generation) throws IOException {
+  private void repairEntries(List<Build> builds) throws IOException {
     for (Build build : builds) {
       eraseStaleEntries(build);
     }
     addEntries(builds);
+  }
+
+  private void verifyIndexes(List<Build> builds, long generation) throws IOException {
+    repairEntries(builds);
     List<Build> buildsWithDuplicates =
         duplicates.stream().map(Duplicate::index).distinct().toList();
     List<Build> verifiedBuilds =

@@ -14,6 +14,7 @@ import dev.tenure.core.deployment.DeploymentService;
 import dev.tenure.core.execution.IndexStates;
 import dev.tenure.core.listing.IndexQuery;
 import dev.tenure.core.map.ClusterVersion;
+import dev.tenure.core.recovery.RecoveryClient;
 import dev.tenure.core.shard.ShardLeader;
 import dev.tenure.core.store.ShardLog;
 import dev.tenure.core.store.UnitStore;
@@ -24,6 +25,7 @@ import dev.tenure.core.unit.Unit;
 import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.server.data.IndexBuilder;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
@@ -40,6 +42,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deployment adds an index to existing contexts, keeps it, or removes it. */
@@ -262,10 +265,14 @@ class IndexDeploymentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void forcedRecoveryMakesTheIndexIncompleteUntilItIsRepaired(int shard) throws IOException {
+  @CsvSource({"0,8", "1,8", "0,9", "1,9"})
+  void forcedRecoveryMakesTheIndexIncompleteUntilItIsRepaired(int shard, int version)
+      throws IOException {
     CompiledVersion unique = compileVersion(UNIQUE, "");
-    SimulatedCluster cluster = ForcedRecoveries.createBuilder(unique.getBundle()).start();
+    SimulatedCluster cluster =
+        ForcedRecoveries.createBuilder(unique.getBundle())
+            .configureNodes(config -> config.setFoundingVersion(version))
+            .start();
 
     ForcedRecoveries.recoverWithout(
         cluster,
@@ -274,7 +281,59 @@ class IndexDeploymentTest {
         () -> unique.evaluate(cluster, formatCreations(40)));
 
     assertIncomplete(() -> findIds(unique, cluster, "e0"));
-    assertThat(updateIndexes(cluster)).isEmpty();
+    assertThat(countUnfinishedIndexes(cluster)).isOne();
+    assertThat(updateIndexes(cluster, version, _ -> {})).isEmpty();
+    assertThat(countUnfinishedIndexes(cluster)).isZero();
+    assertFindsRemainingAccounts(unique, cluster);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the ids that look-ups return")
+  void recoveryBesideANodeOfThePreviousBuildLeavesNoWrongIndex() throws IOException {
+    CompiledVersion unique = compileVersion(UNIQUE, "");
+    SimulatedCluster cluster =
+        ForcedRecoveries.createBuilder(unique.getBundle())
+            .configureNodes(config -> config.setFoundingVersion(8))
+            .start();
+    ForcedRecoveries.rollBackShard(
+        cluster,
+        1,
+        /* isSurvivorEmpty= */ false,
+        () -> unique.evaluate(cluster, formatCreations(40)));
+
+    new RecoveryClient(
+            new AdminConnection(cluster),
+            cluster.awaitLeader(0).getNode().getMap(),
+            /* invalidatesIndexes= */ false,
+            /* runId= */ 1,
+            (_, _, _, _) -> {})
+        .reconcileShards();
+    updateIndexes(cluster, 8, _ -> {});
+
+    assertFindsRemainingAccounts(unique, cluster);
+  }
+
+  @Test
+  void repairBeforeTheFinalizationLeavesOnlyTheUnitsOfVersionEight() throws IOException {
+    CompiledVersion plain = compileVersion("", "");
+    CompiledVersion indexed = compileVersion("@Indexed", "");
+    SimulatedCluster cluster =
+        ForcedRecoveries.createBuilder(plain.getBundle())
+            .configureNodes(config -> config.setFoundingVersion(8))
+            .start();
+    createAccount(plain, cluster, "a", "a");
+    indexed.deploy(cluster);
+    ForcedRecoveries.recoverWithout(cluster, 1, /* isSurvivorEmpty= */ false, () -> {});
+
+    updateIndexes(cluster, 8, _ -> {});
+
+    assertThat(findIds(indexed, cluster, "a")).containsExactly("a");
+    assertThat(listIndexUnits(cluster).values().stream().flatMap(List::stream))
+        .noneMatch(unit -> Arrays.equals(unit.key(), IndexStates.KEY));
+  }
+
+  private static void assertFindsRemainingAccounts(
+      CompiledVersion unique, SimulatedCluster cluster) {
     Object remainingIds =
         unique.evaluate(
             cluster, "client.listContexts(Account.class).map(Ref::getId).sorted().toList()");
@@ -282,7 +341,10 @@ class IndexDeploymentTest {
         unique.evaluate(
             cluster,
             "java.util.stream.IntStream.range(0, 40).boxed().flatMap(index -> client.findContexts(Account.class, \"email\", \"e\" + index)).map(Ref::getId).sorted().toList()");
-    assertThat((List<?>) foundIds).isEqualTo(remainingIds).hasSizeBetween(1, 39);
+    assertThat((List<?>) foundIds)
+        .as("the ids that look-ups return")
+        .isEqualTo(remainingIds)
+        .hasSizeBetween(1, 39);
   }
 
   @Test
