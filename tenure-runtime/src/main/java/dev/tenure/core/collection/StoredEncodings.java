@@ -7,10 +7,8 @@ import dev.tenure.core.schema.FieldModel;
 import dev.tenure.core.transaction.ContextUnits;
 import dev.tenure.core.unit.CounterCodec;
 import dev.tenure.core.unit.Unit;
-import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.FieldTrees;
 import dev.tenure.core.value.KeyCodec;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +53,6 @@ public final class StoredEncodings {
 
   private static byte[] encodeKey(KeyCodec codec, Unit entry, CollectionHost host) {
     byte[] storedKey = codec.getStoredKeys().getStoredKey(entry.value());
-    if (storedKey.length > 0) {
-      return storedKey;
-    }
-    Object orderedKey = codec.hasOrderedForm() ? codec.decode(entry.key(), host) : null;
-    return orderedKey == null
-        ? Arrays.copyOfRange(entry.key(), UnitKeys.ENTRY_PREFIX_LENGTH, entry.key().length)
-        : codec.getStoredKeys().encodeKey(orderedKey, host);
+    return storedKey.length > 0 ? storedKey : codec.toValueEncoding(entry.key(), host);
   }
 }

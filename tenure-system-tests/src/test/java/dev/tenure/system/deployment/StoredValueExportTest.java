@@ -65,6 +65,8 @@ class StoredValueExportTest {
           Map<String, User> held = new TreeMap<>() | held.put("k", new Guest("g")) | {"k":"g"}
           List<Reading> held = new ArrayList<>() | held.add(new Noise(1)); held.add(new Pressure(2)) | [{"@type":"#"},{"@type":"Pressure","value":2}]
           Map<Level, Level> held = new HashMap<>() | held.put(Level.HIGH, Level.LOW) | {"#":"LOW"}
+          SortedMap<Level, Integer> held = new TreeMap<>() | held.put(Level.HIGH, 2); held.put(Level.LOW, 1) | {"LOW":1,"#":2}
+          NavigableSet<Level> held = new TreeSet<>() | held.add(Level.HIGH); held.add(Level.LOW) | ["LOW","#"]
           """)
   void valueThatNamesWhatWasDroppedIsExported(String field, String fill, String expected)
       throws IOException {

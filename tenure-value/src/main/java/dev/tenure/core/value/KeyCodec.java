@@ -203,6 +203,22 @@ public final class KeyCodec {
         Objects.requireNonNull(findOrderedScalar(keyClass)).readKey(input));
   }
 
+  /**
+   * Returns the value encoding of the key of {@code unitKey}. A sorted key holds only the ordinal
+   * of an enum constant, which therefore stands for the id of a removed one.
+   */
+  public byte[] toValueEncoding(byte[] unitKey, ContextResolver resolver) {
+    if (unitKey[prefix.length] != Tag.ORDERED_KEY) {
+      return Arrays.copyOfRange(unitKey, prefix.length, unitKey.length);
+    } else if (codec instanceof EnumCodec enumCodec) {
+      int ordinal = new ByteReader(unitKey, prefix.length + 1, Integer.BYTES).readInt();
+      if (ordinal >= enumCodec.getConstantsByName().size()) {
+        return new ByteWriter().writeByte(Tag.ENUM).writeInt(ordinal).toByteArray();
+      }
+    }
+    return codec.encode(decode(unitKey, resolver), resolver);
+  }
+
   /** Writes the key of {@code unitKey} as a tree, without constructing an application's value. */
   void writeTree(byte[] unitKey, FieldTrees trees, TreeWriter output) {
     if (unitKey[prefix.length] == Tag.ORDERED_KEY) {
