@@ -4,7 +4,9 @@ import dev.tenure.client.Connection;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.server.data.Migrator;
 import dev.tenure.server.topology.AdminSession;
+import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.Deployments;
+import dev.tenure.server.topology.RollingUpgrade;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -40,6 +42,7 @@ final class MigrateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
+      RollingUpgrade.requireMigrationSupport(new ClusterOperator(session).fetchStatus());
       Schema schema = Deployments.downloadSchema(session);
       Connection client = cluster.openConnection();
       try {

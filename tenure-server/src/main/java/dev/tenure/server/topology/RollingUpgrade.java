@@ -51,6 +51,22 @@ public final class RollingUpgrade {
             current.nodes().values().stream().allMatch(node -> node.mapVersion() >= mapVersion));
   }
 
+  /**
+   * Requires that no member can have a build below version 9, which misses the progress of a
+   * migration whose method has moved, and so would repeat its calls.
+   *
+   * @throws IllegalArgumentException if the active version permits such a build, and a member is
+   *     old or unreachable
+   */
+  public static void requireMigrationSupport(ClusterStatus status) {
+    List<String> blockers = listFinalizationBlockers(status);
+    if (status.map().activeVersion() < ClusterVersion.VERSION_9 && !blockers.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no call was made, since a node with the previous build could repeat calls; upgrade every node first: "
+              + String.join("; ", blockers));
+    }
+  }
+
   private static List<String> listFinalizationBlockers(ClusterStatus status) {
     List<String> blockers = new ArrayList<>();
     for (Address address : status.map().getProcesses()) {

@@ -5,19 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.execution.Migration;
 import dev.tenure.core.execution.Migration.Progress;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.MigrationStep;
+import dev.tenure.core.node.NodeStatus;
 import dev.tenure.core.schema.ClassModel;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.server.data.Migrator;
+import dev.tenure.server.topology.ClusterStatus;
+import dev.tenure.server.topology.RollingUpgrade;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
@@ -123,6 +129,36 @@ class ResumedMigrationTest {
     first.deploy(cluster);
     assertThat(runMigration(cluster, first, false)).isFalse();
     assertThat(readFeeCounts(cluster, first)).containsOnly(2);
+  }
+
+  @Test
+  void migrationIsRefusedWhileAMemberMayHaveThePreviousBuild() {
+    CompiledVersion version = compileVersion("Account");
+    ClusterMap map =
+        SimulatedCluster.builder(() -> ApplicationJars.createRunner(version.getBundle()))
+            .configureNodes(config -> config.setFoundingVersion(8))
+            .start()
+            .awaitLeader(0)
+            .getNode()
+            .getMap();
+
+    RollingUpgrade.requireMigrationSupport(createStatus(map, 9, 9, 9));
+    RollingUpgrade.requireMigrationSupport(createStatus(map.withActiveVersion(9), 9, 9));
+    assertThatThrownBy(() -> RollingUpgrade.requireMigrationSupport(createStatus(map, 9, 9, 8)))
+        .hasMessageContainingAll("no call was made", "has a build of version 8");
+    assertThatThrownBy(() -> RollingUpgrade.requireMigrationSupport(createStatus(map, 9, 9)))
+        .hasMessageContainingAll("no call was made", "does not answer");
+  }
+
+  /** Only the first members answer, one for each of {@code supportedVersions}. */
+  private static ClusterStatus createStatus(ClusterMap map, long... supportedVersions) {
+    Map<Address, NodeStatus> nodes = new TreeMap<>();
+    for (long supportedVersion : supportedVersions) {
+      NodeStatus node = NodeStatus.ofProblem(map.getProcesses().get(nodes.size()), "");
+      node.gauges().put("upgrade.supported_version", supportedVersion);
+      nodes.put(node.address(), node);
+    }
+    return new ClusterStatus(map, nodes, Map.of());
   }
 
   @Test
