@@ -189,7 +189,7 @@ final class ApplicationUnits {
               .map(Drop::classId)
               .toList(),
           transaction);
-      writeDescriptor(stored.finishPurge());
+      writeDescriptor(stored.finishPurge(activeVersion));
     }
     return DeploymentStatus.of(current);
   }

@@ -6,6 +6,7 @@ import dev.tenure.core.execution.Drop;
 import dev.tenure.core.execution.FormerCall;
 import dev.tenure.core.execution.RegionalRules;
 import dev.tenure.core.execution.VersionHistory;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.value.Sharing;
 import dev.tenure.core.value.StoredNames;
 import java.util.ArrayList;
@@ -267,8 +268,11 @@ final class SchemaDescriptor {
    * and their fields. The name of a value's member stays reserved, since a retired field, whose
    * values no purge can decode, may contain it. So does the name of a class whose instances a
    * remaining field may hold, since those have no state.
+   *
+   * <p>Below version 9 the purge of a class stays repeatable, since a node of an earlier build can
+   * release such an instance without deleting it.
    */
-  SchemaDescriptor finishPurge() {
+  SchemaDescriptor finishPurge(int activeVersion) {
     List<StoredClass> kept =
         classes.values().stream()
             .filter(type -> type.status() != Status.DROPPED || !isPurging(type) || mayBeHeld(type))
@@ -280,7 +284,8 @@ final class SchemaDescriptor {
     for (Drop drop : pendingDrops) {
       if (drop.kind() == Drop.Kind.FIELD) {
         purged.erasedFields.add(drop.withKind(Drop.Kind.ERASED_FIELD));
-      } else if (drop.kind() == Drop.Kind.MEMBER || drop.kind() == Drop.Kind.CLASS) {
+      } else if (drop.kind() == Drop.Kind.MEMBER
+          || (drop.kind() == Drop.Kind.CLASS && activeVersion >= ClusterVersion.VERSION_9)) {
         purged.erasedFields.add(drop.withKind(Drop.Kind.ERASED_MEMBER));
       }
     }

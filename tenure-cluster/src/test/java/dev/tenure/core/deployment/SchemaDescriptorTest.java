@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tenure.Context;
 import dev.tenure.Id;
 import dev.tenure.StoredAs;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.schema.SchemaException;
 import java.time.Instant;
@@ -249,7 +250,9 @@ class SchemaDescriptorTest {
     assertThatThrownBy(() -> evolve(dropped, Reused.class, Card.class))
         .hasMessageContaining("Account reuses a name whose dropped state is not erased");
     assertThat(
-            evolve(dropped.finishPurge(), Reused.class, Card.class).findClass("Account").members())
+            evolve(dropped.finishPurge(ClusterVersion.LATEST), Reused.class, Card.class)
+                .findClass("Account")
+                .members())
         .noneMatch(StoredMember::isRetired);
   }
 
@@ -311,7 +314,8 @@ class SchemaDescriptorTest {
             QueuedValues.EMPTY);
 
     SchemaDescriptor repeating = earlier.evolveTo(running, List.of());
-    SchemaDescriptor finished = SchemaDescriptor.decode(repeating.finishPurge().encode());
+    SchemaDescriptor finished =
+        SchemaDescriptor.decode(repeating.finishPurge(ClusterVersion.LATEST).encode());
 
     assertThat(earlier.getPendingDrops()).isEmpty();
     assertThat(repeating.getPendingDrops()).hasSize(1).isEqualTo(dropping.getPendingDrops());
@@ -328,11 +332,26 @@ class SchemaDescriptorTest {
             dropping.getClasses(), List.of(), false, dropping.getIdentities(), QueuedValues.EMPTY);
 
     SchemaDescriptor repeating = earlier.evolveTo(running, List.of());
-    SchemaDescriptor finished = SchemaDescriptor.decode(repeating.finishPurge().encode());
+    SchemaDescriptor finished =
+        SchemaDescriptor.decode(repeating.finishPurge(ClusterVersion.LATEST).encode());
 
     assertThat(repeating.getPendingDrops()).hasSize(1).isEqualTo(dropping.getPendingDrops());
     assertThat(finished.listDrops()).hasSize(1);
     assertThat(finished.evolveTo(running, List.of()).getPendingDrops()).isEmpty();
+  }
+
+  @Test
+  void classPurgeBeforeTheFinalizationIsRepeated() {
+    SchemaDescriptor running = describe(Account.class, Card.class);
+    SchemaDescriptor dropping =
+        describe(Account.class, Card.class, GoldCard.class).evolveTo(running, List.of("GoldCard"));
+
+    SchemaDescriptor finished = SchemaDescriptor.decode(dropping.finishPurge(8).encode());
+
+    assertThat(finished.getPendingDrops()).isEmpty();
+    assertThat(finished.evolveTo(running, List.of()).getPendingDrops())
+        .hasSize(1)
+        .isEqualTo(dropping.getPendingDrops());
   }
 
   /** Format 1 does not record which methods the versions before the running one have scheduled. */
