@@ -20,6 +20,10 @@ final class Problems {
     this.droppedNames = droppedNames;
   }
 
+  boolean isDropped(String className, String displayName) {
+    return droppedNames.matchName(className, displayName);
+  }
+
   void report(String message) {
     messages.add(message);
   }
@@ -29,7 +33,7 @@ final class Problems {
    * dropping {@code displayName} does, as in "To give up its state".
    */
   void reportUnlessDropped(String className, String displayName, String problem, String purpose) {
-    if (!droppedNames.matchName(className, displayName)) {
+    if (!isDropped(className, displayName)) {
       reportUnconfirmedChange(displayName, problem, purpose);
     }
   }

@@ -71,6 +71,13 @@ record QueuedValues(List<ValueLayout> messageLayouts, List<ValueLayout> argument
       @Nullable ValueLayout successor,
       TypeCompatibility types,
       Problems problems) {
+    if (stored.kind() == ValueLayout.Kind.ASSUMED_STRUCT
+        && successor != null
+        && !successor.isEnum()
+        && !stored.listMembersMissingFrom(successor).isEmpty()
+        && !problems.isDropped(MESSAGES_NAME, MESSAGES_NAME)) {
+      return checkRemovedFields(stored, successor, "messages", problems);
+    }
     String problem = findMessageProblem(stored, successor, types);
     if (problem != null) {
       problems.reportUnlessDropped(
@@ -105,18 +112,31 @@ record QueuedValues(List<ValueLayout> messageLayouts, List<ValueLayout> argument
   /** The {@link CompatibilityCheck} covers the classes and the types of their members. */
   private static boolean checkArgument(
       ValueLayout stored, @Nullable ValueLayout successor, Problems problems) {
-    if (successor == null || successor.listMembersMissingFrom(stored).isEmpty()) {
+    return successor == null
+        || checkRemovedFields(stored, successor, "timers or follow-up events", problems);
+  }
+
+  /** Reports each field that {@code successor} may have replaced in the pending {@code holders}. */
+  private static boolean checkRemovedFields(
+      ValueLayout stored, ValueLayout successor, String holders, Problems problems) {
+    if (successor.listMembersMissingFrom(stored).isEmpty()) {
       return true;
     }
+    boolean isAssumed = stored.kind() == ValueLayout.Kind.ASSUMED_STRUCT;
+    String problem =
+        isAssumed
+            ? "was removed. The versions of %s before the upgrade are not recorded, so a field that one of them lacked may have replaced it, and would be empty in pending %s."
+                .formatted(stored.displayName(), holders)
+            : "was removed, but %s may be pending in which %s."
+                .formatted(holders, describeAdditions(stored, successor));
+    String condition =
+        isAssumed
+            ? "If no field has replaced it, or none of them is pending"
+            : "If none of them is pending";
     List<ValueLayout.Member> removed = stored.listMembersMissingFrom(successor);
     removed.forEach(member ->
         problems.reportUnlessDropped(
-            stored.storedName(),
-            member.displayName(),
-            "was removed, but timers or follow-up events may be pending in which "
-                + describeAdditions(stored, successor)
-                + ".",
-            "If none of them is pending"));
+            stored.storedName(), member.displayName(), problem, condition));
     return removed.isEmpty();
   }
 

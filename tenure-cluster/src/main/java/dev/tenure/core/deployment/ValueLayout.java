@@ -11,7 +11,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one version of a record or plain class, or the constants of an enum. */
-record ValueLayout(String storedName, String displayName, boolean isEnum, List<Member> members) {
+record ValueLayout(String storedName, String displayName, Kind kind, List<Member> members) {
+  enum Kind {
+    STRUCT,
+    ENUM,
+    /**
+     * One field of a struct, which stands for the versions that an earlier release did not record.
+     */
+    ASSUMED_STRUCT
+  }
+
   /** {@code displayName} is such as {@code Payment.amount}. */
   record Member(String storedName, String displayName, StoredType type) {}
 
@@ -31,7 +40,7 @@ record ValueLayout(String storedName, String displayName, boolean isEnum, List<M
     return new ValueLayout(
         StoredNames.getStoredName(type),
         type.getSimpleName(),
-        type.isEnum(),
+        type.isEnum() ? Kind.ENUM : Kind.STRUCT,
         members.sorted(Comparator.comparing(Member::storedName)).toList());
   }
 
@@ -39,7 +48,7 @@ record ValueLayout(String storedName, String displayName, boolean isEnum, List<M
     return new ValueLayout(
         reader.readString(),
         reader.readString(),
-        reader.readBoolean(),
+        reader.readEnum(Kind.values()),
         reader.readList(input ->
             new Member(input.readString(), input.readString(), StoredType.readFrom(input))));
   }
@@ -48,7 +57,7 @@ record ValueLayout(String storedName, String displayName, boolean isEnum, List<M
     writer
         .writeString(storedName)
         .writeString(displayName)
-        .writeBoolean(isEnum)
+        .writeEnum(kind)
         .writeList(
             members,
             (member, output) ->
@@ -56,6 +65,10 @@ record ValueLayout(String storedName, String displayName, boolean isEnum, List<M
                     .type()
                     .writeTo(
                         output.writeString(member.storedName()).writeString(member.displayName())));
+  }
+
+  boolean isEnum() {
+    return kind == Kind.ENUM;
   }
 
   @Nullable Member findMember(String memberName) {
@@ -71,11 +84,18 @@ record ValueLayout(String storedName, String displayName, boolean isEnum, List<M
         .toList();
   }
 
-  /** Returns layouts that stand for every earlier version: each field may have existed alone. */
+  /**
+   * Returns this layout, and some that stand for every earlier version: each field may have existed
+   * alone.
+   */
   Stream<ValueLayout> listPossiblePredecessors() {
-    return isEnum || members.isEmpty()
+    return isEnum() || members.isEmpty()
         ? Stream.of(this)
-        : members.stream()
-            .map(member -> new ValueLayout(storedName, displayName, false, List.of(member)));
+        : Stream.concat(
+            Stream.of(this),
+            members.stream()
+                .map(member ->
+                    new ValueLayout(
+                        storedName, displayName, Kind.ASSUMED_STRUCT, List.of(member))));
   }
 }

@@ -33,10 +33,31 @@ class UpgradedDescriptorTest {
 
     assertThatCode(() -> evolveDescriptor(running, 1, reduced)).doesNotThrowAnyException();
     assertThatThrownBy(() -> evolveDescriptor(running, 2, reduced))
-        .hasMessageContaining("Payment.cents would be empty");
+        .hasMessageContainingAll("before the upgrade are not recorded", "--drop Payment.dollars")
+        .hasMessageNotContaining("--drop messages");
   }
 
-  private static void evolveDescriptor(Application running, int versionNumber, Application next) {
+  @Test
+  void confirmedRemovalConfirmsNoOtherChange() throws IOException {
+    Application running = loadApplication("long dollars, long cents");
+    Application reduced = loadApplication("long cents");
+    Application retyped = loadApplication("double cents");
+    Application restored = loadApplication("double dollars, long cents");
+
+    SchemaDescriptor evolved =
+        SchemaDescriptor.decode(evolveDescriptor(running, 2, reduced, "Payment.dollars").encode());
+
+    assertThatCode(() -> evolveStored(evolved, reduced, reduced)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> evolveStored(evolved, reduced, restored))
+        .hasMessageContaining("Payment.dollars changed from long to double");
+    assertThatThrownBy(() -> evolveDescriptor(running, 2, retyped, "Payment.dollars"))
+        .hasMessageContaining("Payment.cents changed from long to double");
+    assertThatCode(() -> evolveDescriptor(running, 2, reduced, "messages"))
+        .doesNotThrowAnyException();
+  }
+
+  private static SchemaDescriptor evolveDescriptor(
+      Application running, int versionNumber, Application next, String... droppedNames) {
     SchemaDescriptor described = SchemaDescriptor.of(running);
     byte[] bytes =
         new SchemaDescriptor(
@@ -44,10 +65,15 @@ class UpgradedDescriptorTest {
             .encode();
     assertThat(SchemaDescriptor.isCurrentFormat(bytes)).isFalse();
     SchemaDescriptor stored = SchemaDescriptor.upgradeFormat(bytes, described, versionNumber);
+    return evolveStored(SchemaDescriptor.decode(stored.encode()), running, next, droppedNames);
+  }
+
+  private static SchemaDescriptor evolveStored(
+      SchemaDescriptor stored, Application running, Application next, String... droppedNames) {
     SchemaDescriptor declared = SchemaDescriptor.of(next);
-    stored.evolveTo(
+    return stored.evolveTo(
         declared,
-        Confirmations.ofDrops(List.of()),
+        Confirmations.ofDrops(List.of(droppedNames)),
         CodeChanges.of(running, stored, next, declared));
   }
 
