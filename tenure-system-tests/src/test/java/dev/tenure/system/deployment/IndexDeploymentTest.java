@@ -121,6 +121,8 @@ class IndexDeploymentTest {
 
     assertThat(updateIndexes(cluster)).isEmpty();
     assertThat(countUnfinishedIndexes(cluster)).isZero();
+    assertThat(findIds(unique, cluster, "a")).containsExactly("b");
+    assertThat(findIds(unique, cluster, "a+")).containsExactly("a");
   }
 
   @ParameterizedTest
