@@ -7,9 +7,7 @@ An ignored getter with `@JsonProperty` on the setter hid the field from argument
 
 **Cause.** One set held the names of fields and of members, and an annotation without a field of its name was dropped.
 
-**Fix.** `IgnoredFields` keeps the two apart. An ignored accessor hides the fields that its code accesses, unless Jackson would see them. Refusing such classes would have left stored jars leaking.
+**Fix.** `IgnoredFields` keeps the two apart. An ignored getter hides the field behind it; [a later fix](ignored-accessor-drops-members.md) narrowed that rule.
 `@JsonProperty` on one accessor keeps its direction, except on a getter that computes its result, since that may mask the field.
-
-**Cost.** A private field without a getter disappears from results if an ignored method such as `isEmpty()` reads it, as in Jackson.
 
 **Tests.** `JacksonAnnotationsTest`.

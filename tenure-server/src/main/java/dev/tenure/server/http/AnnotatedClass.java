@@ -119,18 +119,15 @@ final class AnnotatedClass {
     return instanceMethods;
   }
 
-  /**
-   * Returns the fields that {@code methods} access with {@code opcode}, also through the other
-   * instance methods that they call.
-   */
-  Set<String> listAccessedFields(List<MethodModel> methods, Opcode opcode) {
+  /** Returns the fields that {@code methods} read, also through the instance methods they call. */
+  Set<String> listReadFields(List<MethodModel> methods) {
     Set<String> fields = new HashSet<>();
     List<MethodModel> reached = new ArrayList<>(methods);
     for (int index = 0; index < reached.size(); index++) {
       for (CodeElement element :
           reached.get(index).code().map(CodeModel::elementList).orElse(List.of())) {
         if (element instanceof FieldInstruction access
-            && access.opcode() == opcode
+            && access.opcode() == Opcode.GETFIELD
             && internalClassNames.contains(access.owner().asInternalName())) {
           fields.add(access.name().stringValue());
         } else if (element instanceof InvokeInstruction call

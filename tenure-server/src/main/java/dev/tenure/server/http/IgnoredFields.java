@@ -2,24 +2,27 @@ package dev.tenure.server.http;
 
 import dev.tenure.server.http.AnnotatedClass.Target;
 import dev.tenure.server.http.AnnotatedClass.Use;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which fields of one class Jackson's annotations hide.
  *
- * <p>Jackson converts accessors, and HTTP converts fields. So an ignored accessor without a field
- * of its name hides the fields that it accesses, unless Jackson would reach them in another way.
+ * <p>Jackson converts accessors, and HTTP converts fields. So an ignored getter without a field of
+ * its name hides from results the field that it returns, unless Jackson would show that field too.
+ * One that computes its result is {@linkplain #isAmbiguous ambiguous}. Neither affects arguments.
  */
 final class IgnoredFields {
   /** Arguments are input, and results are output. */
@@ -83,11 +86,46 @@ final class IgnoredFields {
 
   /** Returns whether {@code field}, whose JSON name is {@code memberName}, is hidden. */
   boolean isHidden(String field, String memberName, Direction direction) {
+    return isHiddenByName(field, memberName, direction)
+        || (direction == Direction.OUTPUT && isBehindIgnoredGetter(field));
+  }
+
+  /** Returns whether an annotation names {@code field}, or is on it or on its accessor. */
+  boolean isHiddenByName(String field, String memberName, Direction direction) {
     String oppositeAccess = direction == Direction.INPUT ? "READ_ONLY" : "WRITE_ONLY";
     return ignoredMembers.contains(new Name(memberName, direction))
+        || ignoredMembers.contains(new Name(field, direction))
+        || isIgnoredWithoutPrefix(field, direction)
         || selectUses(properties, field).anyMatch(use -> use.hasValue("access", oppositeAccess))
-        || (selectUses(ignores, field).findAny().isPresent() && !isReincluded(field, direction))
-        || isBehindIgnoredAccessor(field, direction);
+        || (selectUses(ignores, field).findAny().isPresent() && !isReincluded(field, direction));
+  }
+
+  /**
+   * Returns whether an ignored getter computes its result from {@code field}, and nothing else
+   * determines whether results have that field. A predicate, such as {@code isEmpty}, is exempt.
+   */
+  boolean isAmbiguous(String field) {
+    return isReadByIgnoredGetter(field)
+        && !isReturnedBy(listIgnoredGetters(), field)
+        && !isVisibleToJackson(field);
+  }
+
+  /** The accessors of a field {@code isAdmin} form Jackson's property {@code admin}. */
+  private boolean isIgnoredWithoutPrefix(String field, Direction direction) {
+    String property = field.replaceFirst("^is(?=\\p{Lu})", "");
+    boolean isSeparateProperty =
+        annotated.isPublicField(field)
+            || annotated.getFieldNames().stream().anyMatch(property::equalsIgnoreCase)
+            || selectUses(properties, field)
+                .anyMatch(
+                    use -> use.target() == Target.FIELD || !use.listValues("value").isEmpty());
+    boolean hasIncludedGetter =
+        direction == Direction.OUTPUT && selectUses(properties, field).findAny().isPresent();
+    return !isSeparateProperty
+        && (hasIncludedGetter ? ignoredMembers : ignoredProperties)
+            .stream()
+                .anyMatch(
+                    name -> name.direction == direction && name.text.equalsIgnoreCase(property));
   }
 
   /** Jackson keeps the accessors with {@code JsonProperty} of a property that is partly ignored. */
@@ -100,58 +138,82 @@ final class IgnoredFields {
     return selectUses(properties, field)
         .anyMatch(use ->
             isOnAccessor(use, field, direction)
-                ? direction == Direction.INPUT || returnsField(use.targetName(), field)
+                ? direction == Direction.INPUT
+                    || listGetters(use.targetName()::equals)
+                        .allMatch(getter -> getter.code().isEmpty() || returnsField(getter, field))
                 : !isFieldIgnored
                     && (use.target() == Target.FIELD
                         || (use.target() == Target.PARAMETER && direction == Direction.INPUT)));
   }
 
   /** A getter that computes its result may mask the field, which the output would not. */
-  private boolean returnsField(String getterName, String field) {
-    return annotated.getInstanceMethods().stream()
-        .filter(method -> method.methodName().equalsString(getterName))
-        .flatMap(method -> method.code().stream())
-        .map(CodeModel::elementList)
-        .allMatch(code -> {
-          for (int index = 1; index < code.size(); index++) {
-            if (code.get(index) instanceof ReturnInstruction
-                && !(code.get(index - 1) instanceof FieldInstruction read
-                    && read.name().equalsString(field))) {
-              return false;
-            }
-          }
-          return true;
-        });
+  private static boolean returnsField(MethodModel getter, String field) {
+    List<CodeElement> code = getter.code().map(CodeModel::elementList).orElse(List.of());
+    for (int index = 1; index < code.size(); index++) {
+      if (code.get(index) instanceof ReturnInstruction
+          && !(code.get(index - 1) instanceof FieldInstruction read
+              && read.name().equalsString(field))) {
+        return false;
+      }
+    }
+    return code.stream().anyMatch(ReturnInstruction.class::isInstance);
   }
 
-  private boolean isBehindIgnoredAccessor(String field, Direction direction) {
-    List<MethodModel> accessors =
-        ignoredProperties.stream()
-            .filter(property -> property.direction == direction)
-            .flatMap(property -> listAccessors(property.text, direction))
+  private static boolean isReturnedBy(List<MethodModel> getters, String field) {
+    return getters.stream().anyMatch(getter -> returnsField(getter, field));
+  }
+
+  /** In a stored version, an ambiguous field is hidden unless a visible getter reads it. */
+  private boolean isBehindIgnoredGetter(String field) {
+    return isAmbiguous(field)
+        ? !annotated.listReadFields(listVisibleGetters()).contains(field)
+        : isReturnedBy(listIgnoredGetters(), field) && !isVisibleToJackson(field);
+  }
+
+  private boolean isReadByIgnoredGetter(String field) {
+    List<MethodModel> getters =
+        listIgnoredGetters().stream()
+            .filter(
+                getter -> !getter.methodTypeSymbol().returnType().equals(ConstantDescs.CD_boolean))
             .toList();
-    Opcode opcode = direction == Direction.INPUT ? Opcode.PUTFIELD : Opcode.GETFIELD;
-    return annotated.listAccessedFields(accessors, opcode).contains(field)
-        && !isVisibleToJackson(field, direction);
+    return annotated.listReadFields(getters).contains(field);
   }
 
-  private boolean isVisibleToJackson(String field, Direction direction) {
+  private boolean isVisibleToJackson(String field) {
+    List<MethodModel> getters = listVisibleGetters();
     return annotated.isRecord()
         || annotated.isPublicField(field)
         || selectUses(properties, field).findAny().isPresent()
-        || listAccessors(field, direction)
-            .anyMatch(method ->
-                direction == Direction.INPUT
-                    || (method.flags().has(AccessFlag.PUBLIC)
-                        && method.methodName().stringValue().matches("(get|is)\\p{Lu}.*")));
+        || getters.stream()
+            .anyMatch(getter -> isAccessorName(getter.methodName().stringValue(), field))
+        || isReturnedBy(getters, field);
   }
 
-  private Stream<MethodModel> listAccessors(String property, Direction direction) {
-    int parameterCount = direction == Direction.INPUT ? 1 : 0;
+  private List<MethodModel> listIgnoredGetters() {
+    return listGetters(this::isIgnoredGetterName).toList();
+  }
+
+  private boolean isIgnoredGetterName(String methodName) {
+    return ignoredProperties.stream()
+        .anyMatch(
+            name -> name.direction == Direction.OUTPUT && isAccessorName(methodName, name.text));
+  }
+
+  private List<MethodModel> listVisibleGetters() {
+    return listGetters(name ->
+            name.matches("(get|is).+")
+                && !isIgnoredGetterName(name)
+                && ignores.stream().noneMatch(each -> isAccessorName(name, each.field)))
+        .filter(getter -> getter.flags().has(AccessFlag.PUBLIC))
+        .toList();
+  }
+
+  private Stream<MethodModel> listGetters(Predicate<String> nameFilter) {
     return annotated.getInstanceMethods().stream()
         .filter(method ->
-            method.methodTypeSymbol().parameterCount() == parameterCount
-                && isAccessorName(method.methodName().stringValue(), property));
+            method.methodTypeSymbol().parameterCount() == 0
+                && !method.methodTypeSymbol().returnType().equals(ConstantDescs.CD_void)
+                && nameFilter.test(method.methodName().stringValue()));
   }
 
   private static boolean isOnAccessor(Use use, String field, Direction direction) {

@@ -89,7 +89,9 @@ public final class JacksonAnnotations {
               .anyMatch(use -> use.getDescriptor().equals(Context.class.descriptorString()));
       if (!isContext && !JACKSON_CLASS.matcher(name).matches()) {
         try {
-          new JacksonAnnotations(name, annotated).createMembers();
+          JacksonAnnotations annotations = new JacksonAnnotations(name, annotated);
+          annotations.createMembers();
+          annotations.requireNoAmbiguousField();
         } catch (IllegalArgumentException e) {
           problems.add(String.valueOf(e.getMessage()));
         }
@@ -137,6 +139,21 @@ public final class JacksonAnnotations {
       }
     }
     return new TreeMembers(inputNames, outputNames, requiredFields, ignoresUnknownMembers);
+  }
+
+  private void requireNoAmbiguousField() {
+    for (String field : annotated.getFieldNames()) {
+      // A subclass may add a getter.
+      if (!annotated.isAbstract()
+          && ignoredFields.isAmbiguous(field)
+          && !ignoredFields.isHiddenByName(field, field, Direction.OUTPUT)) {
+        throw new IllegalArgumentException(
+            ("%s has an ignored getter that computes its result from the field '%s', and HTTP"
+                    + " converts fields; put @JsonIgnore on that field to hide it, or @JsonProperty"
+                    + " to keep it in results")
+                .formatted(className, field));
+      }
+    }
   }
 
   private void applyAnnotation(Use use) {

@@ -122,6 +122,101 @@ class JacksonAnnotationsTest {
     }
   }
 
+  static final class FullName {
+    private String first;
+    private boolean isActive;
+
+    FullName(String first) {
+      this.first = first;
+    }
+
+    public String getFirst() {
+      return first;
+    }
+
+    public boolean isActive() {
+      return isActive;
+    }
+
+    @JsonIgnore
+    public String getDisplayName() {
+      return first + isActive;
+    }
+
+    public void setDisplayName(String name) {
+      first = name;
+      isActive = true;
+    }
+  }
+
+  static final class Money {
+    private long amountCents;
+    private int scale;
+    private String passwordHash;
+
+    public long getAmount() {
+      return amountCents;
+    }
+
+    public boolean isProtected() {
+      return passwordHash != null;
+    }
+
+    @JsonIgnore
+    public boolean isZero() {
+      return amountCents == 0 && scale == 0;
+    }
+
+    @JsonIgnore
+    public String getText() {
+      return amountCents + " cents";
+    }
+
+    @JsonIgnore
+    public String getPassword() {
+      return passwordHash;
+    }
+  }
+
+  static final class Ambiguous {
+    private long cents;
+
+    public double getAmount() {
+      return cents / 100.0;
+    }
+
+    @JsonIgnore
+    public String getText() {
+      return cents + " cents";
+    }
+  }
+
+  @JsonIgnoreProperties({"passwordHash", "admin", "active", "open"})
+  static final class User {
+    @JsonProperty("password_hash")
+    String passwordHash;
+
+    private boolean isAdmin;
+    boolean isOwner;
+    public boolean isOpen;
+
+    @JsonProperty("isActive")
+    private boolean isActive;
+
+    public boolean isAdmin() {
+      return isAdmin;
+    }
+
+    public boolean isActive() {
+      return isActive;
+    }
+
+    @JsonIgnore
+    public void setOwner(boolean owner) {
+      isOwner = owner;
+    }
+  }
+
   @Context
   static class Account {
     @JsonView(Object.class)
@@ -175,7 +270,32 @@ class JacksonAnnotationsTest {
 
     assertThat(members.outputNames().values()).containsExactlyInAnyOrder("name", "city");
     assertThat(members.inputNames().values())
-        .containsExactlyInAnyOrder("name", "city", "salt", "encodedPin");
+        .containsExactlyInAnyOrder("name", "city", "passwordHash", "salt", "encodedPin");
+  }
+
+  @Test
+  void ignoredComputedAccessorKeepsOrdinaryMembers() throws IOException {
+    assertThat(JacksonAnnotations.getMembers(FullName.class).inputNames())
+        .containsOnlyKeys("first", "isActive");
+    assertThat(JacksonAnnotations.getMembers(FullName.class).outputNames())
+        .containsOnlyKeys("first", "isActive");
+    assertThat(JacksonAnnotations.getMembers(Money.class).outputNames())
+        .containsOnlyKeys("amountCents", "scale");
+    JacksonAnnotations.checkClasses(readClassFiles(FullName.class, Money.class, User.class));
+  }
+
+  @Test
+  void storedAmbiguousClassKeepsAFieldThatAnotherGetterReads() {
+    assertThat(JacksonAnnotations.getMembers(Ambiguous.class).outputNames())
+        .containsOnlyKeys("cents");
+  }
+
+  @Test
+  void ignoredNameMatchesARenamedFieldAndABooleanProperty() {
+    TreeMembers members = JacksonAnnotations.getMembers(User.class);
+
+    assertThat(members.inputNames()).containsOnlyKeys("isOpen", "isActive");
+    assertThat(members.outputNames()).containsOnlyKeys("isOpen", "isActive");
   }
 
   @Test
@@ -200,6 +320,7 @@ class JacksonAnnotationsTest {
     "Nested, @JsonIgnoreProperties on 'person'",
     "Clashing, two fields with the JSON name 'second'",
     "Computed, @JsonProperty on 'getTwice'",
+    "Ambiguous, an ignored getter that computes its result from the field 'cents'",
     "Wrapped, @JsonValue on 'text'",
     "Status, @JsonProperty on 'OPEN'",
     "Hidden, @JacksonAnnotationsInside"

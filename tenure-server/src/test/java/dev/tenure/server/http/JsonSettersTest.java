@@ -11,8 +11,12 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +100,51 @@ class JsonSettersTest {
     }
   }
 
+  public static class Booking {
+    LocalDate day;
+    List<String> tags;
+    Set<String> rooms;
+    int count;
+    long seats;
+    Instant created;
+    Optional<String> note;
+
+    public void setNote(String text) {
+      note = Optional.of(text);
+    }
+
+    public void setDay(String text) {
+      day = LocalDate.parse(text);
+      Form.require(day.getYear() > 2000, "day");
+    }
+
+    public void setTags(String... values) {
+      tags = List.of(values);
+    }
+
+    public void setRooms(List<String> values) {
+      rooms = Set.copyOf(values);
+    }
+
+    public void setCount(long value) {
+      Form.require(value >= 0, "count");
+      count = Math.toIntExact(value);
+    }
+
+    public void setSeats(int value) {
+      seats = value;
+    }
+
+    public void setCreated(long epochMs) {
+      created = Instant.ofEpochMilli(epochMs);
+    }
+
+    @Override
+    public String toString() {
+      return day + " " + tags + " " + rooms + " " + count + " " + seats + " " + note;
+    }
+  }
+
   @Context
   public static class Desk {
     @Id private final String id = "d";
@@ -105,6 +154,8 @@ class JsonSettersTest {
     }
 
     public void addLine(Line line) {}
+
+    public void addBooking(Booking booking) {}
   }
 
   private static final ContextResolver NO_CONTEXTS =
@@ -120,7 +171,8 @@ class JsonSettersTest {
         }
       };
 
-  private final Schema schema = Schema.of(List.of(Desk.class, Form.class, Named.class, Line.class));
+  private final Schema schema =
+      Schema.of(List.of(Desk.class, Form.class, Named.class, Line.class, Booking.class));
 
   @ParameterizedTest
   @CsvSource(
@@ -150,6 +202,33 @@ class JsonSettersTest {
   void hiddenFieldsKeepWhatTheClassGivesThem() {
     assertThat(convertArgument("addLine", "{\"quantity\": 4, \"status\": \"PAID\"}"))
         .hasToString("4 1000 OPEN null");
+  }
+
+  @Test
+  void validMembersPassThroughConvertingSetters() {
+    String json =
+        """
+        {"day": "2027-01-10", "tags": ["a"], "rooms": ["b"], "count": 3, "seats": 4, "note": "c"}\
+        """;
+
+    assertThat(convertArgument("addBooking", json))
+        .hasToString("2027-01-10 [a] [b] 3 4 Optional[c]");
+    assertThat(convertArgument("addBooking", "{}")).extracting("day").isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"day": "1999-01-01"}               | invalid day
+          {"count": -1}                       | invalid count
+          {"seats": 4294967297}               | a setter whose parameter has the type long
+          {"created": "2027-01-10T00:00:00Z"} | a setter whose parameter has the type Instant
+          """)
+  void noMemberBypassesItsConvertingSetter(String json, String expectedMessage) {
+    assertThatThrownBy(() -> convertArgument("addBooking", json))
+        .hasMessageContaining(expectedMessage);
   }
 
   private Object convertArgument(String methodName, String json) {

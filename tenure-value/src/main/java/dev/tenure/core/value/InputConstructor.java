@@ -34,6 +34,8 @@ final class InputConstructor {
     /** A parameter that only has the member's type, so the field must end up with the value. */
     TYPED_PARAMETER,
     SETTER,
+    /** See {@link ConvertingSetter}. */
+    CONVERTING_SETTER,
     ASSIGNMENT,
     /** Only the class sets the field. Input may omit the member, or repeat the field's value. */
     DERIVED
@@ -59,6 +61,7 @@ final class InputConstructor {
   private final Source[] sources;
 
   private final @Nullable Method[] setters;
+  private final @Nullable ConvertingSetter[] convertingSetters;
 
   private InputConstructor(
       StructMembers struct, Constructor<?> constructor, List<StructMembers.Member> parameters) {
@@ -69,6 +72,7 @@ final class InputConstructor {
     this.parameters = parameters;
     this.sources = new Source[struct.listMembers().size()];
     this.setters = new Method[sources.length];
+    this.convertingSetters = new ConvertingSetter[sources.length];
     constructor.setAccessible(true);
     for (StructMembers.Member member : struct.listMembers()) {
       setters[member.index()] = findSetter(member.field());
@@ -166,7 +170,10 @@ final class InputConstructor {
 
   /** Returns whether {@code member} is set after the construction. */
   boolean isSettable(StructMembers.Member member) {
-    return sources[member.index()] == Source.SETTER || sources[member.index()] == Source.ASSIGNMENT;
+    Source source = sources[member.index()];
+    return source == Source.SETTER
+        || source == Source.CONVERTING_SETTER
+        || source == Source.ASSIGNMENT;
   }
 
   /**
@@ -218,8 +225,9 @@ final class InputConstructor {
     byte[][] expectedValues = new byte[values.length][];
     for (StructMembers.Member member : struct.listMembers()) {
       int index = member.index();
-      if (sources[index] == Source.TYPED_PARAMETER
-          || (isDerived(member) && values[index] != ABSENT)) {
+      ConvertingSetter converting = convertingSetters[index];
+      boolean isCompared = isDerived(member) || (converting != null && converting.isScalar());
+      if (sources[index] == Source.TYPED_PARAMETER || (isCompared && values[index] != ABSENT)) {
         expectedValues[index] = encodeCanonically(member, values[index], resolver);
       }
     }
@@ -234,7 +242,10 @@ final class InputConstructor {
       if (!isSettable(member) || value == ABSENT) {
         continue;
       }
-      if (setter == null) {
+      ConvertingSetter converting = convertingSetters[member.index()];
+      if (converting != null) {
+        converting.setValue(object, member.field(), value);
+      } else if (setter == null) {
         member.field().set(object, value);
       } else if (value != null || !setter.getParameterTypes()[0].isPrimitive()) {
         setter.invoke(object, value);
@@ -246,12 +257,13 @@ final class InputConstructor {
           && !Arrays.equals(
               expected, encodeCanonically(member, member.field().get(object), resolver))) {
         throw new InvalidValueException(
-            "the constructor of "
-                + type.getSimpleName()
-                + " gave the field '"
-                + member.field().getName()
-                + "' another value than the input has; omit a member that the class computes, or"
-                + " give the class a setter or a constructor parameter of that name");
+            ("%s gave the field '%s' another value than the input has; omit a member that the class"
+                    + " computes, or give the class a constructor parameter of that name or a setter"
+                    + " whose parameter has the type %s, as accessible as the class")
+                .formatted(
+                    type.getSimpleName(),
+                    member.field().getName(),
+                    member.field().getType().getSimpleName()));
       }
     }
     return object;
@@ -327,10 +339,14 @@ final class InputConstructor {
     } else if (setters[member.index()] != null) {
       return Source.SETTER;
     }
+    if (!isAssignable(field)) {
+      return Source.DERIVED;
+    } else if (isAccessible(field, type) || listSetters(field).isEmpty()) {
+      return Source.ASSIGNMENT;
+    }
     // A setter that cannot take the field's type may still guard the field.
-    return isAssignable(field) && (isAccessible(field, type) || listSetters(field).isEmpty())
-        ? Source.ASSIGNMENT
-        : Source.DERIVED;
+    convertingSetters[member.index()] = ConvertingSetter.selectSetter(field, listSetters(field));
+    return convertingSetters[member.index()] == null ? Source.DERIVED : Source.CONVERTING_SETTER;
   }
 
   private boolean isAssignable(Field field) {
@@ -391,7 +407,7 @@ final class InputConstructor {
     return setters;
   }
 
-  private static Class<?> box(Class<?> type) {
+  static Class<?> box(Class<?> type) {
     return MethodType.methodType(type).wrap().returnType();
   }
 
