@@ -15,4 +15,4 @@ None was timed; the choice is by what each leaves open.
 
 - **A restore admits no token of the backup.** The new cluster cannot know what was revoked after the backup, and a warning would leave the token valid.
 - **`client.token` can be reinstated,** so its record is removed by an event on all shards. A pending follow-up reads the current list, and so does not undo that.
-- **The revocation of `client.token` has a 32-bit hash of the credentials beside it.** Without one, a restore had to either revive the old token or revoke the new cluster's.
+- **The revocation of `client.token` is independent of the credentials.** A hash of them beside it was tried, to spare a new cluster's token, and [revived the token](bugs/restore-revives-client-token.md) after a change of credentials.

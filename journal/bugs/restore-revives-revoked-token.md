@@ -6,7 +6,7 @@
 
 **Cause.** A restore replaced the cluster's list of tokens with the backup's.
 
-**Fix.** The cluster keeps its list. A backup's revocation of `client.token` is added, unless it was recorded under other credentials. `restore` prints the commands that replace the backup's named tokens.
+**Fix.** The cluster keeps its list. A backup's revocation of `client.token` is added. `restore` prints the commands that replace the backup's named tokens.
 
 **Cost.** Services need new named tokens after a restore.
 

@@ -32,20 +32,9 @@ public final class BackupTokens {
     return union.revokeCallers(union.revoked()).named();
   }
 
-  /**
-   * Returns the revocations of {@code client.token} that apply to a cluster with {@code
-   * credentialsMarker}: none if they name only other credentials.
-   */
-  public List<Caller> listSharedRevocations(@Nullable Caller credentialsMarker) {
-    List<Caller> revocations =
-        mergeLists().revoked().stream()
-            .filter(caller -> caller.name().equals(Caller.SHARED.name()))
-            .toList();
-    boolean hasSameCredentials =
-        credentialsMarker == null
-            || revocations.size() == 1
-            || revocations.contains(credentialsMarker);
-    return revocations.contains(Caller.SHARED) && hasSameCredentials ? revocations : List.of();
+  /** Such a revocation is independent of the credentials, as in a running cluster. */
+  public boolean isSharedTokenRevoked() {
+    return mergeLists().revoked().contains(Caller.SHARED);
   }
 
   private TokenList mergeLists() {

@@ -74,19 +74,11 @@ public final class RestoreClient {
     this.mayBeRecovered = backup.getHeader().clusterId() == ClusterMap.NO_CLUSTER;
   }
 
-  /** Restores the backup into a cluster whose credentials are not known. */
-  public void restoreBackup(ClusterMap map) throws IOException {
-    var _ = restoreBackup(map, null);
-  }
-
   /**
    * Restores the backup into the cluster that has {@code map}, and returns the backup's tokens once
    * it serves. The cluster keeps its own tokens and revocations.
-   *
-   * @param credentialsMarker see {@link Caller#createCredentialsMarker}
    */
-  public BackupTokens restoreBackup(ClusterMap map, @Nullable Caller credentialsMarker)
-      throws IOException {
+  public BackupTokens restoreBackup(ClusterMap map) throws IOException {
     checkLayout(map);
     inspectUntilEmpty(backup.getHeader().shardCount());
     fenceShards();
@@ -94,7 +86,9 @@ public final class RestoreClient {
       sendSteps(Phase.LOADING, _ -> true);
     } while (!statuses.values().stream().allMatch(RestoreStatus::isCleared));
     loadShards();
-    loadRevocations(tokens.listSharedRevocations(credentialsMarker));
+    if (tokens.isSharedTokenRevoked()) {
+      revokeSharedToken();
+    }
     sendSteps(Phase.RESTORED, _ -> true);
     requireNoEmptiedShards();
     return tokens;
@@ -229,11 +223,11 @@ public final class RestoreClient {
     sendSteps(Phase.LOADING, pendingBatches::containsKey);
   }
 
-  private void loadRevocations(List<Caller> revoked) throws IOException {
+  private void revokeSharedToken() throws IOException {
     TokenList empty = new TokenList(List.of(), List.of());
     for (int shard : statuses.keySet()) {
       empty.forEachChange(
-          empty.revokeCallers(revoked),
+          empty.revokeCallers(List.of(Caller.SHARED)),
           (key, _, value) -> addWrite(shard, SystemContexts.TOKENS, key, value));
     }
     sendSteps(Phase.LOADING, pendingBatches::containsKey);

@@ -5,11 +5,9 @@ import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.BackupTokens;
 import dev.tenure.core.backup.RestoreClient;
 import dev.tenure.core.map.ClusterMap;
-import dev.tenure.core.request.Caller;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.Deployments;
-import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -61,9 +59,8 @@ final class RestoreCommand implements Callable<Integer> {
       RestoreClient client =
           new RestoreClient(new SessionConnection(session), backup, new SecureRandom().nextLong());
       ClusterMap map = addMissingShards(session, client, backup.getHeader());
-      Caller marker = TokensCommand.createCredentialsMarker(ClusterDescriptor.read(descriptorFile));
-      BackupTokens tokens = client.restoreBackup(map, marker);
-      printTokenAdvice(tokens, marker);
+      BackupTokens tokens = client.restoreBackup(map);
+      printTokenAdvice(tokens);
       Deployments.loadStoredVersion(session);
       IndexUpdate.verifyIndexes(descriptorFile, session, map.activeVersion());
     }
@@ -91,8 +88,8 @@ final class RestoreCommand implements Callable<Integer> {
     return map;
   }
 
-  private static void printTokenAdvice(BackupTokens tokens, Caller credentialsMarker) {
-    if (!tokens.listSharedRevocations(credentialsMarker).isEmpty()) {
+  private static void printTokenAdvice(BackupTokens tokens) {
+    if (tokens.isSharedTokenRevoked()) {
       System.out.println(
           "client.token is revoked, as in the backup; 'tenure tokens reinstate-client' admits it.");
     }

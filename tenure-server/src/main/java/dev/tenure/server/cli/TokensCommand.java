@@ -4,11 +4,9 @@ import dev.tenure.core.node.TokenRegistry;
 import dev.tenure.core.request.Caller;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.Deployments;
-import dev.tenure.transport.ClusterDescriptor;
 import dev.tenure.transport.Role;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -87,12 +85,8 @@ final class TokensCommand {
       throws IOException {
     try (AdminSession session = cluster.openAdminSession()) {
       List<Caller> callers = selectCallers(session, name);
-      List<Caller> revoked = new ArrayList<>(callers);
-      if (callers.contains(Caller.SHARED)) {
-        revoked.add(createCredentialsMarker(cluster.readDescriptor()));
-      }
       List<Integer> missingShards =
-          Deployments.awaitResult(Deployments.openTokenRegistry(session).revokeCallers(revoked));
+          Deployments.awaitResult(Deployments.openTokenRegistry(session).revokeCallers(callers));
       if (!missingShards.isEmpty()) {
         throw new IOException(
             "%s is revoked on all shards but %s, which did not answer; they get the revocation from the others once they do"
@@ -108,13 +102,6 @@ final class TokensCommand {
       editCallers(session, List.of(), List.of(Caller.SHARED));
     }
     System.out.println("client.token is valid.");
-  }
-
-  /** See {@link Caller#createCredentialsMarker}. Its 32 bits cannot replace a token. */
-  static Caller createCredentialsMarker(ClusterDescriptor descriptor) throws IOException {
-    String signedText =
-        descriptor.loadCredentials(Role.ADMIN).createToken(Caller.createCredentialsMarker(0));
-    return Caller.createCredentialsMarker(signedText.hashCode());
   }
 
   private static Caller createCaller(String name, List<String> roles, boolean isReadOnly) {

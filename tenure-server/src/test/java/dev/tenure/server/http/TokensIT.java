@@ -78,6 +78,29 @@ class TokensIT {
     }
   }
 
+  @Test
+  void restoreUnderNewCredentialsKeepsTheSharedTokenRevoked() throws Exception {
+    LaunchSettings settings =
+        LaunchSettings.of(1, TestApplication.writeJar(directory, List.of(Vault.class)));
+    Path backup = directory.resolve("revoked.backup");
+    try (LocalCluster source = LocalCluster.start(directory.resolve("source"), settings)) {
+      String option = " --cluster " + source.getDescriptorFile();
+      Launcher.runCommand(directory, 0, "tokens revoke client" + option);
+      Launcher.runCommand(directory, 0, "backup --max-pause-ms 1000 " + backup + option);
+    }
+    cluster = LocalCluster.start(directory.resolve("target"), settings);
+    String shared = Files.readString(cluster.getCredentialsDirectory().resolve("client.token"));
+
+    String output =
+        Launcher.runCommand(
+            directory, 0, "restore " + backup + " --cluster " + cluster.getDescriptorFile());
+
+    assertStatus(403, shared, "GET", "contexts/Vault");
+    assertThat(output).contains("reinstate-client");
+    runTokens(0, "reinstate-client");
+    assertStatus(200, shared, "GET", "contexts/Vault");
+  }
+
   private TenureClient connect(String token) {
     return TenureClient.builder().clusterFile(cluster.getDescriptorFile()).token(token).build();
   }

@@ -30,7 +30,6 @@ class RevocationTest {
   private static final Caller OLD = Caller.createNamed("old", 1, List.of(), false);
   private static final Caller KEPT = Caller.createNamed("kept", 2, List.of(), false);
   private static final Caller NEW = Caller.createNamed("new", 3, List.of(), false);
-  private static final Caller MARKER = Caller.createCredentialsMarker(7);
 
   private SimulatedCluster cluster;
   private TokenRegistry registry;
@@ -101,23 +100,22 @@ class RevocationTest {
     startCluster(9);
     cluster.await(registry.editCallers(List.of(NEW, Caller.SHARED), List.of()));
 
-    assertThat(restoreBackup(backup, MARKER).listNamedCallers()).containsExactly(OLD);
+    assertThat(restoreBackup(backup).listNamedCallers()).containsExactly(OLD);
 
     assertValidTokens(NEW);
   }
 
   @Test
-  void restoreRevokesTheSharedTokenOfTheSameCredentials() throws IOException {
+  void restoreKeepsTheSharedTokenRevoked() throws IOException {
     startCluster(9);
-    cluster.await(registry.revokeCallers(List.of(Caller.SHARED, MARKER)));
+    cluster.await(registry.revokeCallers(List.of(Caller.SHARED)));
     byte[] backup = takeBackup(cluster, new SimulatedConnection(cluster));
 
     startCluster(9);
-    restoreBackup(backup, MARKER);
+    restoreBackup(backup);
     assertValidTokens();
 
-    startCluster(9);
-    restoreBackup(backup, Caller.createCredentialsMarker(8));
+    cluster.await(registry.editCallers(List.of(), List.of(Caller.SHARED)));
     assertValidTokens(Caller.SHARED);
   }
 
@@ -129,10 +127,10 @@ class RevocationTest {
     registry = cluster.addClient(Caller.ADMIN).getTokenRegistry();
   }
 
-  private BackupTokens restoreBackup(byte[] backup, Caller credentialsMarker) throws IOException {
+  private BackupTokens restoreBackup(byte[] backup) throws IOException {
     return new RestoreClient(
             new SimulatedConnection(cluster), SimulatedBackups.verifyBackup(backup), 1)
-        .restoreBackup(cluster.awaitLeader(0).getNode().getMap(), credentialsMarker);
+        .restoreBackup(cluster.awaitLeader(0).getNode().getMap());
   }
 
   private void assertValidTokens(Caller... expected) {

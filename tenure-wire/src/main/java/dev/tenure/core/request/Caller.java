@@ -55,14 +55,6 @@ public record Caller(String name, String id, List<String> roles, boolean isReadO
         name, "%08x".formatted(id), roles.stream().distinct().sorted().toList(), isReadOnly);
   }
 
-  /**
-   * Returns the caller that is revoked together with {@link #SHARED}, to record under which
-   * credentials that was. No token has it.
-   */
-  public static Caller createCredentialsMarker(int credentialsHash) {
-    return new Caller(SHARED.name, "%08x".formatted(credentialsHash), List.of(), false);
-  }
-
   /** Returns the caller in the {@link CallerStamp} of {@code payload}, or {@link #SHARED}. */
   public static Caller ofPayload(byte[] payload) {
     return CallerStamp.isStamped(payload) ? parse(CallerStamp.readDescriptor(payload)) : SHARED;
