@@ -11,10 +11,16 @@ An encoding omits 0, `false` and null, so it cannot tell them from a component t
 
 | option | result |
 | --- | --- |
-| Refuse a new constructor | Not built. Adding a validation is an ordinary change |
-| Write every component | Not built. It enlarges every record, and leaves the stored ones ambiguous |
-| Record in the history which components were added, and supply only those | Not built. Version 8 recorded nothing, and a supplied value still changes with the clock or with the next constructor |
-| **Never supply a component** | Chosen. It is what the manual says of every added field. A program that relied on the Javadoc's exception has an upgrade step |
+| Refuse a new constructor | Not built. Adding a normalization is an ordinary change |
+| Write every component | Only in messages, whose readers have no history. It enlarges every record, and leaves the stored ones ambiguous |
+| Record which components were added, and supply only those | Not built. Version 8 recorded nothing |
+| Never supply a component | Built, and withdrawn: [an upgrade changed stored values](bugs/upgrade-changes-record-defaults.md) |
+| **Record which components existed before the constructor computed them, and supply the others** | Chosen. Without a record, a value reads as in version 8 |
+
+The record is a `Drop` of an existing kind with the complement of the member's id, which version 8 carries through its own deployments. So it needs no gate.
+
+A supplied value could still change with the clock or with the next constructor, so both need confirmation. The check hashes only the statements on which the component depends.
+The hash of the whole constructor would change with each added component or validation.
 
 ## Messages
 
@@ -35,6 +41,8 @@ A descriptor without them takes the running version's. If that is not version 1,
 The fields that version 8 has already forgotten cannot be checked.
 
 ## Wrong guesses
+
+I took an upgrade step for enough when no constructor supplied components. An operator who missed it got wrong commits without a message.
 
 I first ran no constructor on a node at all. A list that was stored before `List.copyOf` then stayed modifiable, and sharing its record would reject the event. Equal copies therefore remain.
 

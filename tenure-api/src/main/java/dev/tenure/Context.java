@@ -49,9 +49,10 @@ import java.lang.annotation.Target;
  * something that cannot be stored, such as a lambda, can be called only by other contexts.
  *
  * <p>A record's constructor changes no component when it is read, returned or sent in a follow-up.
- * A component that the stored value lacks is 0, false or null. In a client's argument, the node
- * runs it to validate the components, and keeps them as they were sent. If the client's version of
- * the record declares no constructor, the node's also converts them.
+ * It supplies a component that the stored value lacks, if it has computed that component since the
+ * version that added it. In a client's argument, the node runs it to validate the components, and
+ * keeps them as they were sent. If the client's version of the record declares no constructor, the
+ * node's also converts them.
  */
 @Documented
 @Inherited

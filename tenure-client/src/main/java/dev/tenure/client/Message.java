@@ -64,7 +64,7 @@ public final class Message<T> {
   public T getValue() {
     try {
       return valueClass.cast(
-          Objects.requireNonNull(codec.decode(message.value(), Placeholders.RESOLVER)));
+          Objects.requireNonNull(codec.decode(message.value(), Placeholders.MESSAGE_RESOLVER)));
     } catch (RuntimeException | LinkageError e) {
       throw new IllegalStateException(
           "cannot read the value of " + this + " as a " + valueClass.getName() + ": " + e, e);

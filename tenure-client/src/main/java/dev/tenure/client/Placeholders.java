@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * be extended, {@link PlaceholderClasses} makes its methods throw. Thread-safe.
  */
 final class Placeholders implements ContextResolver {
-  static final Placeholders RESOLVER = new Placeholders();
+  static final Placeholders RESOLVER = new Placeholders(/* suppliesComponents= */ false);
+
+  /** Unlike a result, a message in a backlog can be older than a component of its record. */
+  static final Placeholders MESSAGE_RESOLVER = new Placeholders(/* suppliesComponents= */ true);
 
   /**
    * How the placeholders of one context class are made.
@@ -69,7 +72,16 @@ final class Placeholders implements ContextResolver {
         }
       };
 
-  private Placeholders() {}
+  private final boolean suppliesComponents;
+
+  private Placeholders(boolean suppliesComponents) {
+    this.suppliesComponents = suppliesComponents;
+  }
+
+  @Override
+  public boolean isSuppliedComponent(Class<?> recordClass, int memberId) {
+    return suppliesComponents;
+  }
 
   static Object createPlaceholder(Ref<?> ref) {
     Layout layout = LAYOUTS.get(ref.getType());

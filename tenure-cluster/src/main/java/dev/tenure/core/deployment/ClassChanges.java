@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class ClassChanges {
   static final ClassChanges NONE = new ClassChanges(Version.EMPTY, Version.EMPTY);
 
-  private record Version(Map<String, Class<?>> classesByName, InitializerSurvey initializers) {
-    static final Version EMPTY = new Version(Map.of(), new InitializerSurvey(List.of()));
+  private record Version(
+      Map<String, Class<?>> classesByName,
+      InitializerSurvey initializers,
+      @Nullable ComponentSurvey components) {
+    static final Version EMPTY = new Version(Map.of(), new InitializerSurvey(List.of()), null);
 
     static Version of(Application application) {
       Map<String, Class<?>> classesByName = new HashMap<>();
@@ -29,7 +32,16 @@ final class ClassChanges {
           .code()
           .getClasses()
           .forEach(type -> classesByName.put(StoredNames.getStoredName(type), type));
-      return new Version(classesByName, CodeSurvey.of(application).getInitializers());
+      return new Version(
+          classesByName,
+          CodeSurvey.of(application).getInitializers(),
+          application.isStub() ? null : new ComponentSurvey(application));
+    }
+
+    ComponentSurvey.@Nullable Computation findComputation(StoredClass type, StoredMember member) {
+      return components == null
+          ? null
+          : findField(type, member).findAny().map(components::findComputation).orElse(null);
     }
 
     Stream<Field> listFields(StoredClass type) {
@@ -85,6 +97,24 @@ final class ClassChanges {
 
   boolean isNextIdField(StoredClass type, StoredMember member) {
     return next.isIdField(type, member);
+  }
+
+  /** Returns false also if the code of the running version's constructors is unknown. */
+  boolean hasRunningMember(StoredClass type, StoredMember member) {
+    return running.components != null && running.findField(type, member).findAny().isPresent();
+  }
+
+  boolean hasNextMember(StoredClass type, StoredMember member) {
+    return next.findField(type, member).findAny().isPresent();
+  }
+
+  ComponentSurvey.@Nullable Computation findRunningComputation(
+      StoredClass type, StoredMember member) {
+    return running.findComputation(type, member);
+  }
+
+  ComponentSurvey.@Nullable Computation findNextComputation(StoredClass type, StoredMember member) {
+    return next.findComputation(type, member);
   }
 
   boolean losesComparable(StoredClass type) {

@@ -169,6 +169,7 @@ final class CompatibilityCheck {
     }
   }
 
+  /** The {@link SuppliedComponentCheck} covers a component that a record's constructor computes. */
   private void checkAddition(StoredMember member, StoredClass stored, StoredClass successor) {
     if (stored.keyUse() != StoredClass.KeyUse.NONE) {
       problems.reportUnlessDropped(
@@ -176,9 +177,10 @@ final class CompatibilityCheck {
           member.displayName(),
           "was added, but its class may be part of map keys or set elements, and the stored ones would not be found. Add a class with another name instead.",
           "If no key of that class is stored");
-    } else if (member.initialValue() == StoredMember.InitialValue.OTHER
-        || (stored.findMember(member.storedName()) == null
-            && code.hasDerivedValue(stored, successor, member))) {
+    } else if (code.findNextComputation(successor, member) == null
+        && (member.initialValue() == StoredMember.InitialValue.OTHER
+            || (stored.findMember(member.storedName()) == null
+                && code.hasDerivedValue(stored, successor, member)))) {
       problems.reportUnlessDropped(
           stored.storedName(),
           member.displayName(),

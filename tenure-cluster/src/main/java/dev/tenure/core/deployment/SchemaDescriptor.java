@@ -60,7 +60,8 @@ final class SchemaDescriptor {
 
   /**
    * The fields that were ever purged, each as a {@link Drop.Kind#ERASED_FIELD} or {@link
-   * Drop.Kind#ERASED_MEMBER}.
+   * Drop.Kind#ERASED_MEMBER}, and the components that the {@link SuppliedComponentCheck} has found
+   * unsupplied.
    */
   private final Set<Drop> erasedFields = new LinkedHashSet<>();
 
@@ -78,11 +79,16 @@ final class SchemaDescriptor {
   }
 
   static SchemaDescriptor of(Application application) {
-    return new DescriptorBuilder(
-            application.code().getSchema(),
-            application.code().getClasses(),
-            CodeSurvey.of(application))
-        .buildDescriptor();
+    SchemaDescriptor descriptor =
+        new DescriptorBuilder(
+                application.code().getSchema(),
+                application.code().getClasses(),
+                CodeSurvey.of(application))
+            .buildDescriptor();
+    // As a first version, the application stores every component that it computes.
+    ComponentSurvey.listComputedComponents(application.code().getClasses())
+        .forEach(descriptor.erasedFields::add);
+    return descriptor;
   }
 
   static boolean isCurrentFormat(byte[] bytes) {
@@ -143,6 +149,9 @@ final class SchemaDescriptor {
         bytes == null || bytes[0] == 1 ? stored.completeFormatOne(running, versionNumber) : stored;
     upgraded.queuedValues =
         versionNumber > 1 ? running.getQueuedValues().withUnknownHistory() : running.queuedValues;
+    if (versionNumber == 1) {
+      upgraded.erasedFields.addAll(running.erasedFields);
+    }
     if (bytes != null && bytes[0] == FORMAT_VERSION) {
       return upgraded;
     }
@@ -218,6 +227,9 @@ final class SchemaDescriptor {
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
     evolved.mergeClasses(this, drops);
+    evolved.erasedFields.addAll(
+        new SuppliedComponentCheck(this, codeChanges.classChanges(), problems)
+            .checkComponents(next, erasedFields));
     problems.throwIfAny();
     evolved.erasedFields.addAll(erasedFields);
     Set<Drop> purged = listDrops().filter(this::isPurged).collect(Collectors.toSet());

@@ -16,12 +16,14 @@ import dev.tenure.core.unit.UnitKeys;
 import dev.tenure.core.value.FieldTrees;
 import dev.tenure.core.value.IdTable;
 import dev.tenure.core.value.InvalidValueException;
+import dev.tenure.core.value.StoredNames;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class ApplicationCatalog implements ContextCatalog {
   private final Schema schema;
   private final MethodLookup methods;
   private final List<Drop> drops;
+  private final Set<Drop> dropSet;
   private final List<Drop> droppedClasses;
   private final List<Drop> dropsOfAllVersions;
   private final IdTable<ContextClass> classesById;
@@ -56,6 +59,7 @@ final class ApplicationCatalog implements ContextCatalog {
         new LostIdentityCheck(schema.getCodecs(), history.classesWithLostIdentity());
     this.methods = new MethodLookup(this, history.formerCalls());
     this.drops = history.drops();
+    this.dropSet = Set.copyOf(drops);
     this.droppedClasses = drops.stream().filter(drop -> drop.kind() == Drop.Kind.CLASS).toList();
     this.dropsOfAllVersions = history.purges().stream().map(VersionHistory.Purge::drop).toList();
     ClassLevels levels = new ClassLevels(schema.getClasses());
@@ -110,6 +114,11 @@ final class ApplicationCatalog implements ContextCatalog {
 
   List<Drop> getDrops() {
     return drops;
+  }
+
+  boolean isSuppliedComponent(Class<?> recordClass, int memberId) {
+    return !dropSet.contains(
+        Drop.ofUnsuppliedComponent(StoredNames.getClassId(recordClass), memberId));
   }
 
   /** Unlike {@link #getDrops}, includes those whose purge finished before this version. */

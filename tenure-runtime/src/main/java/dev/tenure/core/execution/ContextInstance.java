@@ -213,6 +213,11 @@ final class ContextInstance extends ContextState
   }
 
   @Override
+  public boolean isSuppliedComponent(Class<?> recordClass, int memberId) {
+    return table.getCatalog().isSuppliedComponent(recordClass, memberId);
+  }
+
+  @Override
   public ObjectIdentities getIdentities() {
     return table.getIdentities();
   }

@@ -32,9 +32,18 @@ public record Drop(Kind kind, int classId, int memberId) {
     RETIRED_COLLECTION,
     /**
      * A {@code MEMBER} or {@code CLASS} whose purge has finished. Stored formats 1 to 4 have no
-     * such record, and those up to 8 none for a class.
+     * such record, and those up to 8 none for a class. See also {@link #ofUnsuppliedComponent}.
      */
     ERASED_MEMBER
+  }
+
+  /**
+   * Returns the record that the constructor of the record class {@code classId} does not supply its
+   * component {@code memberId}. It names no existing member, so cluster version 8 keeps and ignores
+   * it.
+   */
+  public static Drop ofUnsuppliedComponent(int classId, int memberId) {
+    return new Drop(Kind.ERASED_MEMBER, classId, ~memberId);
   }
 
   public Drop withKind(Kind newKind) {

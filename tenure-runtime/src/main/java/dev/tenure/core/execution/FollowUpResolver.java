@@ -29,6 +29,11 @@ record FollowUpResolver(ContextTable table) implements ContextResolver, ObjectId
   }
 
   @Override
+  public boolean isSuppliedComponent(Class<?> recordClass, int memberId) {
+    return table.getCatalog().isSuppliedComponent(recordClass, memberId);
+  }
+
+  @Override
   public ObjectIdentities getIdentities() {
     return table.getIdentities();
   }

@@ -41,6 +41,12 @@ final class Publications {
                   + context.getClass().getSimpleName()
                   + "; publish Tenure.getRef(context) or a record instead");
         }
+
+        // A subscriber's constructor supplies the components that a message lacks.
+        @Override
+        public boolean writesDefaultComponents() {
+          return true;
+        }
       };
 
   private final Transaction transaction;

@@ -66,15 +66,20 @@ class ChangedDeclarationsTest {
   }
 
   @Test
-  void componentThatDerivesFromAnotherNeedsConfirmation() {
+  void componentThatDerivesFromAnotherIsSupplied() {
     SimulatedCluster cluster =
-        compileVersion("record Order(int price) {} Order order;").startCluster(1);
+        compileVersion("record Order(int price) {} Order order = new Order(100);").startCluster(1);
+    CompiledVersion second =
+        compileVersion(
+            """
+            record Order(int price, int tax) { Order { tax = price / 5; } }
+            Order order;
+            public int getTax() { return order.tax(); }
+            """);
 
-    assertThat(
-            compileVersion(
-                    "record Order(int price, int tax) { Order { tax = price / 5; } } Order order;")
-                .tryDeploy(cluster))
-        .contains("--drop Order.tax");
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "getTax")).isEqualTo(20);
   }
 
   @Test

@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A deployment drops one component of a record, and adds another with a constructor. */
+/**
+ * A deployment drops one component of a record and adds another, so reading the purged value runs
+ * the record's constructor.
+ */
 class CompletedRecordPurgeTest {
   private static final String DECLARATIONS =
       """
@@ -28,11 +31,13 @@ class CompletedRecordPurgeTest {
   private SimulatedCluster cluster;
 
   @Test
-  void addedComponentGetsNoContextFromTheConstructor() {
+  void contextInASuppliedComponentStaysOwned() {
     CompiledVersion version =
         deployConstructor(3, "if (primary == null) { primary = slots.getFirst().card(); }");
 
-    assertThat(version.call(cluster, "hasPrimary")).isEqualTo(false);
+    version.call(cluster, "clearSlots");
+
+    assertThat(version.call(cluster, "usePrimary")).isEqualTo(1);
     cluster.runUntilSettled();
     cluster.checkInvariants();
   }
@@ -118,14 +123,15 @@ class CompletedRecordPurgeTest {
             Wallet wallet;
             public int countSlots() { return wallet.slots().size(); }
             public String getLastCardId() { return wallet.slots().getLast().card().id; }
-            public boolean hasPrimary() { return wallet.primary() != null; }
+            public void clearSlots() { wallet = new Wallet(List.of(), wallet.primary()); }
+            public int usePrimary() { return ++wallet.primary().useCount; }
             """,
             DECLARATIONS
                 + "record Wallet(List<Slot> slots, Card primary) { Wallet { %s } }"
                     .formatted(constructorBody));
     cluster = first.startCluster(1, PlacementPolicy.OWNERSHIP);
     first.call(cluster, "addSlots, " + slotCount);
-    second.deploy(cluster, "Wallet.spare", "Wallet.primary");
+    second.deploy(cluster, "Wallet.spare");
     return second;
   }
 }

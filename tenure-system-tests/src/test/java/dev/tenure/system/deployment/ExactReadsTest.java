@@ -51,7 +51,8 @@ class ExactReadsTest {
             "");
     SimulatedCluster cluster = first.startCluster(1);
     first.call(cluster, ADD_CALL);
-    second.deploy(cluster);
+    assertThat(second.tryDeploy(cluster)).contains("would differ between reads");
+    second.deploy(cluster, "Transfer.time");
 
     assertThat((String) second.call(cluster, "describeTransfer")).endsWith("time=null]");
   }
@@ -101,6 +102,51 @@ class ExactReadsTest {
 
     assertThat(version.call(cluster, "listItems"))
         .isEqualTo(List.of("[pear, apple, fig]", "[pear, apple, fig]"));
+  }
+
+  @Test
+  void orderOfASetIsNoPartOfAConstantsHash() {
+    String members =
+        """
+        record Plan(Set<Integer> levels) { static final Plan FREE = new Plan(Set.of(%s)); }
+        Plan plan = Plan.FREE;
+        public boolean isFree() { return plan == Plan.FREE; }
+        """;
+    SimulatedCluster cluster = compileVersion(members.formatted("1, 2, 3"), "").startCluster(1);
+    CompiledVersion second = compileVersion(members.formatted("3, 1, 2"), "");
+
+    second.deploy(cluster);
+
+    assertThat(second.call(cluster, "isFree")).isEqualTo(true);
+  }
+
+  @Test
+  void orderOfASetDoesNotSelectAmongTiedKeys() {
+    CompiledVersion version =
+        compileVersion(
+            """
+            record Entry(Card card, Set<String> tags) {}
+            final Card first = new Card("first"), second = new Card("second");
+            final HashSet<Entry> entries = new HashSet<>(List.of(new Entry(first, Set.of("x", "y")), new Entry(second, Set.of("x", "y"))));
+            public void renameCard() { second.name = first.name; }
+            public String removeSecond() {
+              entries.remove(new Entry(second, Set.of("y", "x")));
+              return entries.iterator().next().card().id;
+            }
+            """,
+            """
+            @Context class Card {
+              @Id final String id;
+              String name;
+              Card(String id) { this.id = id; name = id; }
+              public boolean equals(Object other) { return other instanceof Card card && card.name.equals(name); }
+              public int hashCode() { return name.hashCode(); }
+            }
+            """);
+    SimulatedCluster cluster = version.startCluster(1);
+    version.call(cluster, "renameCard");
+
+    assertThat(version.call(cluster, "removeSecond")).isEqualTo("first");
   }
 
   private CompiledVersion compileVersion(String members, String declarations) {

@@ -62,7 +62,8 @@ final class AccountModel {
     return field == IndexedField.EMAIL ? email : Long.valueOf(code);
   }
 
-  String describeState(VersionTraits traits) {
+  String describeState(Model model) {
+    VersionTraits traits = model.getTraits();
     return "%s %s %s %s %s %s %s %s %s %s"
         .formatted(
             isPremium ? "premium" : "plain",
@@ -72,7 +73,7 @@ final class AccountModel {
             traits.hasFlag(Flag.BONUS_FIELD) ? bonus : "-",
             feeCount,
             hasCoupons ? "[]" : null,
-            limit == null ? null : traits.getLayout(RecordUse.LIMIT).describeValue(limit),
+            limit == null ? null : model.describeValue(RecordUse.LIMIT, limit),
             cardIds,
             refunds.stream().sorted().toList());
   }

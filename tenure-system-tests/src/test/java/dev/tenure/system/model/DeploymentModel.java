@@ -23,7 +23,18 @@ final class DeploymentModel {
   /** Returns whether the manual promises that {@code next} needs no confirmation. */
   static boolean isCompatible(Model model, VersionTraits next) {
     VersionTraits running = model.getTraits();
-    return next.keepsStateOf(running) && model.history.stream().allMatch(running::keepsStateOf);
+    return next.keepsStateOf(running)
+        && model.history.stream().allMatch(running::keepsStateOf)
+        && !changesSuppliedComponent(model, next);
+  }
+
+  private static boolean changesSuppliedComponent(Model model, VersionTraits next) {
+    RecordLayout nextLayout = next.getLayout(RecordUse.LIMIT);
+    return model.getTraits().getLayout(RecordUse.LIMIT).typesByName().entrySet().stream()
+        .filter(component -> model.isSupplied(RecordUse.LIMIT, component.getKey()))
+        .anyMatch(component ->
+            !nextLayout.hasMinimum()
+                || !component.getValue().equals(nextLayout.typesByName().get(component.getKey())));
   }
 
   static void applyDeployment(
@@ -35,7 +46,11 @@ final class DeploymentModel {
     Stream.concat(model.timers.stream(), model.deadLetters.stream())
         .forEach(timer -> requireSameMeaning(next, RecordUse.REFUND, timer.refund()));
     model.backlog.forEach(payment -> requireSameMeaning(next, RecordUse.PAYMENT, payment.value()));
-    confirmations.droppedNames().forEach(name -> dropState(model, name));
+    // The confirmation of a changed default erases nothing.
+    confirmations.droppedNames().stream()
+        .filter(name ->
+            !name.startsWith("Limit.") || !listFieldNames(next).contains(getStoredName(name)))
+        .forEach(name -> dropState(model, name));
     List<String> reusedNames =
         confirmations.reusedNames().stream().map(DeploymentModel::getStoredName).toList();
     for (String name : listFieldNames(next)) {
@@ -118,7 +133,7 @@ final class DeploymentModel {
       throw new Violation(
           "model",
           "without a confirmation, the pending %s %s would be read as %s"
-              .formatted(use, value, next.getLayout(use).describeValue(value)));
+              .formatted(use, value, next.getLayout(use).describeValue(value, _ -> false)));
     }
   }
 }

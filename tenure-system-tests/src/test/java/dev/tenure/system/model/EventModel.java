@@ -97,7 +97,7 @@ final class EventModel {
   private String callAccount(Event.Kind kind, AccountModel account) {
     boolean hasCard = model.useCountsByCardId.containsKey(text);
     return switch (kind) {
-      case DESCRIBE -> account.describeState(traits);
+      case DESCRIBE -> account.describeState(model);
       case GET_FEE_COUNT -> String.valueOf(account.feeCount);
       case FIND_ACCOUNT -> String.valueOf(model.accounts.containsKey(text));
       case FIND_CARD -> String.valueOf(hasCard);

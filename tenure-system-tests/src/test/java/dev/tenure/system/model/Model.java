@@ -87,6 +87,24 @@ final class Model {
     return history.getLast();
   }
 
+  String describeValue(RecordUse use, Map<String, Long> value) {
+    return getTraits().getLayout(use).describeValue(value, name -> isSupplied(use, name));
+  }
+
+  /**
+   * Returns whether a value that lacks the component {@code name} reads the constructor's default.
+   * In a field or a timer, every earlier version with that component must have computed it too.
+   */
+  boolean isSupplied(RecordUse use, String name) {
+    return getTraits().getLayout(use).computesComponent(name)
+        && (use == RecordUse.PAYMENT
+            || (!history.getFirst().getLayout(use).typesByName().containsKey(name)
+                && history.stream()
+                    .map(traits -> traits.getLayout(use))
+                    .allMatch(
+                        layout -> layout.hasMinimum() || !layout.typesByName().containsKey(name))));
+  }
+
   AccountModel getAccount(String id) {
     return Objects.requireNonNull(accounts.get(id), id);
   }
@@ -143,7 +161,7 @@ final class Model {
     if (target.isFrozen) {
       deadLetters.add(timer);
     } else {
-      target.refunds.add(getTraits().getLayout(RecordUse.REFUND).describeValue(timer.refund()));
+      target.refunds.add(describeValue(RecordUse.REFUND, timer.refund()));
     }
   }
 }

@@ -98,12 +98,11 @@ final class QueueSteps {
       run.cluster.runFor(Duration.ofMillis(50));
     }
     run.cluster.runUntilSettled();
-    RecordLayout layout = run.model.getTraits().getLayout(RecordUse.PAYMENT);
     Map<String, List<String>> expected = new TreeMap<>();
     for (Model.Payment payment : run.model.backlog) {
       expected
           .computeIfAbsent(payment.key(), _ -> new ArrayList<>())
-          .add(layout.describeValue(payment.value()));
+          .add(run.model.describeValue(RecordUse.PAYMENT, payment.value()));
     }
     SeedRun.requireEqual("the backlog", actual, expected);
     run.addCount("message.delivered", messageIds.size());

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -41,10 +42,15 @@ record RecordLayout(NavigableMap<String, String> typesByName, boolean hasMinimum
     return typesByName.keySet().stream().collect(Collectors.toMap(name -> name, _ -> component));
   }
 
+  boolean computesComponent(String name) {
+    return hasMinimum && typesByName.containsKey(name);
+  }
+
   /** Returns the text of {@code value}, which any version may have stored. */
-  String describeValue(Map<String, Long> value) {
+  String describeValue(Map<String, Long> value, Predicate<String> isSupplied) {
     return typesByName.keySet().stream()
-        .map(name -> name + "=" + value.getOrDefault(name, 0L) + ";")
+        .map(name ->
+            name + "=" + value.getOrDefault(name, isSupplied.test(name) ? MINIMUM : 0L) + ";")
         .collect(Collectors.joining());
   }
 

@@ -38,6 +38,23 @@ class UpgradedDescriptorTest {
   }
 
   @Test
+  void computedComponentMayBeSuppliedOnlyIfTheClusterHasHadADeployment() throws IOException {
+    String price =
+        "Price price; record Price(int count) { Price { if (count == 0) { count = %d; } } }";
+    Application running = loadApplication("long cents", price.formatted(1));
+    Application changed = loadApplication("long cents", price.formatted(2));
+
+    assertThatCode(() -> evolveDescriptor(running, 1, changed)).doesNotThrowAnyException();
+    assertThat(
+            evolveDescriptor(running, 2, running)
+                .createHistory(SchemaDescriptor.of(running))
+                .drops())
+        .isEmpty();
+    assertThatThrownBy(() -> evolveDescriptor(running, 2, changed))
+        .hasMessageContaining("--drop Price.count");
+  }
+
+  @Test
   void confirmedRemovalConfirmsNoOtherChange() throws IOException {
     Application running = loadApplication("long dollars, long cents");
     Application reduced = loadApplication("long cents");
@@ -78,6 +95,10 @@ class UpgradedDescriptorTest {
   }
 
   private Application loadApplication(String components) throws IOException {
+    return loadApplication(components, "");
+  }
+
+  private Application loadApplication(String components, String members) throws IOException {
     CodeBundle bundle =
         SourceBundles.compileSource(
             directory,
@@ -86,10 +107,11 @@ class UpgradedDescriptorTest {
               @dev.tenure.Id final String id;
               public Ledger(String id) { this.id = id; }
               void publishPayment(Payment payment) { dev.tenure.Tenure.publish("payments", id, payment); }
+              %s
             }
             record Payment(%s) {}
             """
-                .formatted(components),
+                .formatted(members, components),
             "-parameters");
     return Application.ofFirstVersion(
         bundle, ApplicationLoader.loadClassFiles(bundle.extractClassFiles()));

@@ -188,14 +188,14 @@ class DecodingTest {
   }
 
   @Test
-  void recordOfAnEarlierVersionKeepsItsValuesAndIsNotWrittenByARead() {
+  void recordOfAnEarlierVersionIsCompletedAndNotWrittenByARead() {
     storeField(
         "post",
         new ValueCodecs(ClassCatalog.ofClasses(List.of(EarlierPost.class)))
             .getCodec(ValueType.of(EarlierPost.class))
             .encode(new EarlierPost("a&amp;b", new ArrayList<>(List.of("news"))), null));
     assertThat(client.call(blog, Blog::describePost))
-        .isEqualTo("Post[html=a&amp;b, tags=[news], language=null]");
+        .isEqualTo("Post[html=a&amp;b, tags=[news], language=en]");
     assertThat(cluster.describeLastClaims()).allMatch(claim -> claim.endsWith("SHARED"));
     // The constructor's unmodifiable copy can be shared.
     client.call(blog, Blog::pinPost);

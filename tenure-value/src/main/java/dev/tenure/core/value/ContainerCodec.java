@@ -96,7 +96,7 @@ abstract class ContainerCodec extends ValueCodec {
     boolean keepsOrder =
         writer.purpose == ValueWriter.Purpose.RESULT
             || (writer.purpose == ValueWriter.Purpose.VALUE && isStoredState(writer.resolver));
-    writeContent(value, isUnordered && !keepsOrder, writer);
+    writeContent(value, isUnordered && (writer.sortsHashTables || !keepsOrder), writer);
     if (tag != Tag.LIST && writer.isFinalEncoding() && !(keyCodec instanceof ScalarCodec)) {
       checkKeys(value, shape, writer.resolver);
     }

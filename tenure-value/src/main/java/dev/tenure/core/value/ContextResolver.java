@@ -15,6 +15,21 @@ public interface ContextResolver {
     return true;
   }
 
+  /**
+   * Returns whether the constructor of {@code recordClass} supplies the component {@code memberId}
+   * where an encoding lacks it. Otherwise the component has its type's default value.
+   */
+  default boolean isSuppliedComponent(Class<?> recordClass, int memberId) {
+    return false;
+  }
+
+  /**
+   * Returns whether an encoding for a client has the record components that are 0, false or null.
+   */
+  default boolean writesDefaultComponents() {
+    return false;
+  }
+
   /** Returns false if the arguments that are decoded with this resolver were encoded by a run. */
   default boolean isClientInput() {
     return true;

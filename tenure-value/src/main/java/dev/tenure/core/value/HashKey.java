@@ -94,7 +94,7 @@ final class HashKey {
     /** Returns a wrapper that differs from those of equal keys with other contexts. */
     private HashKey wrapExactly(@Nullable Object key) {
       try {
-        return new HashKey(key, codec.encode(key, resolver), 0);
+        return new HashKey(key, codec.encodeForComparison(key, resolver), 0);
       } catch (InvalidValueException e) {
         // A look-up may pass an object that cannot be stored.
         return new HashKey(key, null, 0);

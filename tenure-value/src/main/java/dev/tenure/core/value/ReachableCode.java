@@ -102,6 +102,22 @@ public final class ReachableCode {
     this.subtypeFinder = subtypeFinder;
     this.isCallFollowed = isCallFollowed;
     entryPoints.forEach(this::addMethod);
+    appendPendingMethods();
+  }
+
+  /** Starts at {@code fragment}, which no class file needs to contain. */
+  public static ReachableCode ofFragment(
+      MethodNode fragment,
+      Function<String, byte @Nullable []> classFileFinder,
+      Function<String, List<String>> subtypeFinder) {
+    ReachableCode code =
+        new ReachableCode(List.of(), classFileFinder, subtypeFinder, unused -> true);
+    code.appendCode(fragment);
+    code.appendPendingMethods();
+    return code;
+  }
+
+  private void appendPendingMethods() {
     while (!pendingMethods.isEmpty()) {
       appendMethod(pendingMethods.remove());
     }

@@ -2,6 +2,7 @@ package dev.tenure.core.value;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
@@ -107,16 +108,20 @@ public final class RecordFactory {
   }
 
   /**
-   * Returns a record whose encoding may lack its collections' modifiability. The constructor
-   * supplies its equal copies, and changes nothing else: an absent component has its type's
-   * default.
+   * Returns a record whose encoding may lack components or their collections' modifiability. The
+   * constructor supplies the components at {@code suppliedIndexes} and its equal copies, and
+   * changes nothing else.
    */
-  Object createWithEqualCopies(
-      @Nullable Object[] values, StructMembers members, ContextResolver resolver) {
+  Object createCompleted(
+      @Nullable Object[] values,
+      BitSet suppliedIndexes,
+      StructMembers members,
+      ContextResolver resolver) {
     ComponentChanges changes = new ComponentChanges(values, members, resolver);
     Object record = tryConstruct(values);
     @Nullable Object[] components = record == null ? values : members.getValues(record);
-    boolean isUnchanged = changes.revertChanges(components, unused -> true).isEmpty();
+    boolean isUnchanged =
+        changes.revertChanges(components, index -> !suppliedIndexes.get(index)).isEmpty();
     return record != null && isUnchanged ? record : createExact(components);
   }
 

@@ -135,7 +135,8 @@ public record StoredConstant(String className, String path, long contentHash, lo
           StoredNames.getStoredName(type),
           path,
           computeHash(CanonicalValues.canonicalizeValues(codec.encode(value, Trees.NO_CONTEXTS))),
-          computeHash(codec.encode(value, new FieldResolver(new ObjectIdentities(0)))));
+          computeHash(
+              codec.encodeForComparison(value, new FieldResolver(new ObjectIdentities(0)))));
     } catch (InvalidValueException unused) {
       return null;
     }

@@ -38,6 +38,9 @@ final class StructCodec extends ValueCodec {
   /** The indexes of {@link ClassTraits#computedComponents}. */
   private final BitSet computedIndexes = new BitSet();
 
+  /** The indexes of all components of a record. Empty for a plain class. */
+  private final BitSet componentIndexes = new BitSet();
+
   /** Resolved on first use, because a class can contain itself. */
   private volatile @Nullable StructMembers members;
 
@@ -76,6 +79,7 @@ final class StructCodec extends ValueCodec {
     this.resolvesOwnConstants =
         traits != null && traits.hasUntracedIdentity() && !hasMutableField && !hasIdentity;
     this.hasComponentEquality = hasFinalEquals && (traits == null || !traits.hasExplicitEquals());
+    componentIndexes.set(0, rawClass.isRecord() ? fields.size() : 0);
     if (traits != null) {
       List<String> names = fields.keySet().stream().map(Field::getName).toList();
       Arrays.stream(traits.computedComponents()).map(names::indexOf).forEach(computedIndexes::set);
@@ -166,7 +170,10 @@ final class StructCodec extends ValueCodec {
             isComputed ? Tag.COMPUTED_RECORD : Tag.STRUCT,
             objectId,
             probeResult,
-            computedIndexes);
+            writer.purpose == ValueWriter.Purpose.RESULT
+                    && writer.resolver.writesDefaultComponents()
+                ? componentIndexes
+                : computedIndexes);
     writer.isStoredState = wasStoredState;
   }
 
@@ -314,6 +321,7 @@ final class StructCodec extends ValueCodec {
     if (reader.isClientInput) {
       return factory.createFromClient(values, metadata, getMembers(), reader.resolver);
     }
+    BitSet suppliedIndexes = findSuppliedIndexes(metadata, reader);
     // A collection that was stored before its constructor copied it may have to be unmodifiable.
     boolean needsCopies =
         !isRewritten
@@ -322,8 +330,24 @@ final class StructCodec extends ValueCodec {
                 && computedIndexes.stream()
                     .anyMatch(index ->
                         values[index] instanceof Collection || values[index] instanceof Map));
-    return needsCopies
-        ? factory.createWithEqualCopies(values, getMembers(), reader.resolver)
+    return needsCopies || !suppliedIndexes.isEmpty()
+        ? factory.createCompleted(values, suppliedIndexes, getMembers(), reader.resolver)
         : factory.createExact(values);
+  }
+
+  /** Returns the absent components that the constructor supplies. It supplies none of a key. */
+  private BitSet findSuppliedIndexes(StructMembers.Metadata metadata, ValueReader reader) {
+    BitSet indexes = new BitSet(0);
+    if (isRewritten && reader.isKey) {
+      return indexes;
+    }
+    for (StructMembers.Member member : getMembers().listMembers()) {
+      if (!metadata.presentIndexes.get(member.index())
+          && (!isRewritten || computedIndexes.get(member.index()))
+          && reader.resolver.isSuppliedComponent(getType().rawClass(), member.id())) {
+        indexes.set(member.index());
+      }
+    }
+    return indexes;
   }
 }

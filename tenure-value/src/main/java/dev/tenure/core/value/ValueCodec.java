@@ -71,6 +71,13 @@ public abstract class ValueCodec {
         .toByteArray();
   }
 
+  /** Like {@link #encode}, with bytes that are independent of the order of hash maps and sets. */
+  final byte[] encodeForComparison(@Nullable Object value, ContextResolver resolver) {
+    ValueWriter writer = new ValueWriter(resolver, ValueWriter.Purpose.VALUE, expectedBytes);
+    writer.sortsHashTables = true;
+    return writer.writeNullableValue(this, value).toByteArray();
+  }
+
   /** Encodes {@code value} for a client, which knows classes by name and not by id. */
   public final byte[] encodeResult(@Nullable Object value, ContextResolver resolver) {
     return encode(value, resolver, ValueWriter.Purpose.RESULT);

@@ -36,6 +36,9 @@ final class ValueWriter {
   /** Whether a result's current part is within a generic subtype with a sorted type argument. */
   boolean hasSortedTypeArgument;
 
+  /** Whether hash maps and sets are written in canonical order, even in stored state. */
+  boolean sortsHashTables;
+
   private @Nullable AliasDetector aliases;
   private String fieldName = "";
   private @Nullable List<Object> containers;

@@ -1,0 +1,142 @@
+package dev.tenure.core.deployment;
+
+import dev.tenure.Tenure;
+import dev.tenure.core.execution.Drop;
+import dev.tenure.core.value.ClassFiles;
+import dev.tenure.core.value.ClassTraits;
+import dev.tenure.core.value.ReachableCode;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.core.value.ValueType;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Describes how the constructors of an application's records compute their components. */
+final class ComponentSurvey {
+  /**
+   * @param codeHash the hash of the {@link ConstructorSlice}, and of the code that it calls
+   * @param isDeterministic whether that code uses neither the event nor a context's mutable state
+   */
+  record Computation(int codeHash, boolean isDeterministic) {}
+
+  private static final String TENURE_NAME = Type.getInternalName(Tenure.class);
+
+  private final Map<String, Class<?>> classesByInternalName;
+  private final Map<String, byte[]> classFiles;
+
+  ComponentSurvey(Application application) {
+    classesByInternalName =
+        application.code().getClasses().stream()
+            .collect(Collectors.toMap(Type::getInternalName, Function.identity()));
+    classFiles = application.bundle().extractClassFiles();
+  }
+
+  /** Returns every computed component of {@code classes} as an unsupplied one. */
+  static Stream<Drop> listComputedComponents(List<Class<?>> classes) {
+    return classes.stream()
+        .filter(Class::isRecord)
+        .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+        .filter(ComponentSurvey::isComputed)
+        .map(field ->
+            Drop.ofUnsuppliedComponent(
+                StoredNames.getClassId(field.getDeclaringClass()),
+                StoredNames.computeId(StoredNames.getStoredName(field))))
+        .sorted(Comparator.comparingInt(Drop::classId).thenComparingInt(Drop::memberId));
+  }
+
+  /** Returns null unless {@code field} is a component that its record's constructor computes. */
+  @Nullable Computation findComputation(Field field) {
+    if (!isComputed(field)) {
+      return null;
+    }
+    byte[] classFile = Objects.requireNonNull(classFiles.get(field.getDeclaringClass().getName()));
+    ReachableCode code =
+        ReachableCode.ofFragment(
+            ConstructorSlice.extractSlice(classFile, field),
+            this::findClassFile,
+            this::listSubtypes);
+    return new Computation(
+        code.computeHash(),
+        code.getMethods().stream()
+            .flatMap(method -> method.instructions().stream())
+            .noneMatch(this::usesEventOrContext));
+  }
+
+  private static boolean isComputed(Field field) {
+    ClassTraits traits = field.getDeclaringClass().getAnnotation(ClassTraits.class);
+    return traits != null && List.of(traits.computedComponents()).contains(field.getName());
+  }
+
+  /** Omits the static initializer of an enum, which changes with each added constant. */
+  private byte @Nullable [] findClassFile(String internalName) {
+    Class<?> type = classesByInternalName.get(internalName);
+    byte[] classFile = classFiles.get(internalName.replace('/', '.'));
+    if (classFile == null || type == null || !type.isEnum()) {
+      return classFile;
+    }
+    ClassNode node = ClassFiles.parseClass(classFile, 0);
+    node.methods.removeIf(method -> method.name.equals(ConstantDescs.CLASS_INIT_NAME));
+    ClassWriter writer = new ClassWriter(0);
+    node.accept(writer);
+    return writer.toByteArray();
+  }
+
+  private List<String> listSubtypes(String supertype) {
+    return classesByInternalName.values().stream()
+        .filter(type -> CodeSurvey.isSubtypeOf(type, ClassDesc.ofInternalName(supertype)))
+        .map(Type::getInternalName)
+        .sorted()
+        .toList();
+  }
+
+  private boolean usesEventOrContext(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case MethodInsnNode call -> isEventOperation(call.owner, call.name);
+      case InvokeDynamicInsnNode lambda ->
+          Arrays.stream(lambda.bsmArgs)
+              .anyMatch(argument ->
+                  argument instanceof Handle target
+                      && isEventOperation(target.getOwner(), target.getName()));
+      case FieldInsnNode access when access.getOpcode() == Opcodes.GETFIELD ->
+          Stream.ofNullable(findContextClass(access.owner))
+              .flatMap(type -> ValueType.of(type).listFields().keySet().stream())
+              .anyMatch(field -> field.getName().equals(access.name) && !isImmutable(field));
+      default -> false;
+    };
+  }
+
+  private boolean isEventOperation(String owner, String methodName) {
+    return owner.equals(TENURE_NAME)
+        ? !methodName.equals("getRef")
+        : methodName.equals(ConstantDescs.INIT_NAME) && findContextClass(owner) != null;
+  }
+
+  private @Nullable Class<?> findContextClass(String internalName) {
+    Class<?> type = classesByInternalName.get(internalName);
+    return type != null && StoredNames.isContextClass(type) ? type : null;
+  }
+
+  private static boolean isImmutable(Field field) {
+    return Modifier.isFinal(field.getModifiers())
+        && (field.getType().isPrimitive() || field.getType() == String.class);
+  }
+}
