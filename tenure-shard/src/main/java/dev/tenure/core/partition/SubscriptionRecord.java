@@ -30,6 +30,10 @@ record SubscriptionRecord(
         .toByteArray();
   }
 
+  SubscriptionRecord withCreationId(long newCreationId) {
+    return new SubscriptionRecord(newCreationId, maxBytes, position, leaseId, leaseMs);
+  }
+
   SubscriptionRecord withMaxBytes(long newMaxBytes) {
     return new SubscriptionRecord(creationId, newMaxBytes, position, leaseId, leaseMs);
   }

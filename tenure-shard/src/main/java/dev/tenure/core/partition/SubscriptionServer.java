@@ -195,8 +195,12 @@ public final class SubscriptionServer {
         request.maxBacklogMib() == 0 ? Topics.DEFAULT_MAX_BACKLOG_MIB : request.maxBacklogMib();
     long maxBytes = reader.computeShare((long) maxMib << 20);
     if (existing != null) {
-      if (request.maxBacklogMib() != 0) {
-        partitions.writeSubscription(name, existing.withMaxBytes(maxBytes));
+      // A copy takes partition 0's id, so the deletion of its predecessor spares it.
+      SubscriptionRecord updated =
+          request.completeName() == null ? existing.withCreationId(request.creationId()) : existing;
+      updated = request.maxBacklogMib() == 0 ? updated : updated.withMaxBytes(maxBytes);
+      if (!updated.equals(existing)) {
+        partitions.writeSubscription(name, updated);
       }
       return createAnswer(request, name, existing.creationId());
     }

@@ -43,13 +43,7 @@ class SubscriptionStartTest {
   void subscriptionThatReachedPartitionZeroFirstGetsAllRetainedMessages() {
     client.call(publisher, Publisher::publishNextNumber, KEYS);
     cluster.runUntilSettled();
-    CompletableFuture<TopicResponse> response = new CompletableFuture<>();
-    TopicRequest creation = new TopicRequest.Create(new SubscriptionName(TOPIC, "first"), 1, 0, "");
-    cluster
-        .getClients()
-        .getFirst()
-        .useTopicClient(topics -> topics.sendRequest(0, creation, response::complete));
-    cluster.await(response);
+    sendRequest(0, new TopicRequest.Create(new SubscriptionName(TOPIC, "first"), 1, 0, ""));
 
     subscriptions.createSubscription(TOPIC, "second");
     subscriptions.createSubscription(TOPIC, "first");
@@ -71,6 +65,33 @@ class SubscriptionStartTest {
 
     cluster.runFor(Duration.ofSeconds(1));
     assertBacklogs(KEYS.size(), 0);
+  }
+
+  @Test
+  void creationDuringADeletionReachesEveryPartition() {
+    SubscriptionName name = new SubscriptionName(TOPIC, "first");
+    sendRequest(0, new TopicRequest.Create(name, 1, 0, ""));
+    subscriptions.createSubscription(TOPIC, "first");
+    subscriptions.createSubscription(TOPIC, "second");
+
+    sendRequest(0, new TopicRequest.Delete(name, 1));
+    subscriptions.createSubscription(TOPIC, "first");
+    for (int partition = 1; partition < cluster.getShardCount(); partition++) {
+      sendRequest(partition, new TopicRequest.Delete(name, 1));
+    }
+
+    client.call(publisher, Publisher::publishNextNumber, KEYS);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertBacklogs(KEYS.size(), KEYS.size());
+  }
+
+  private void sendRequest(int partition, TopicRequest request) {
+    CompletableFuture<TopicResponse> response = new CompletableFuture<>();
+    cluster
+        .getClients()
+        .getFirst()
+        .useTopicClient(topics -> topics.sendRequest(partition, request, response::complete));
+    cluster.await(response);
   }
 
   private void assertBacklogs(long firstCount, long secondCount) {
