@@ -1,5 +1,7 @@
 package dev.tenure.system.deployment;
 
+import dev.tenure.system.issues.ExpectedFailure;
+import dev.tenure.client.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.ProtocolOptions;
@@ -61,6 +63,25 @@ class FullClusterDeploymentTest {
 
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(getMaxUsedBytes(cluster)).isLessThan(LIMIT_BYTES / 4);
+  }
+
+  @Test
+  @ExpectedFailure(message = "storage full")
+  void fullClusterAssignsTheIndexedFieldsOfManyContextsInOneEvent() {
+    String members =
+        """
+        final List<Account> members = new ArrayList<>();
+        public void addMembers() {
+          for (int index = 0; index < 20; index++) members.add(new Account("m".repeat(36) + index));
+        }
+        public void closeMembers() { for (Account member : members) member.status = "done"; }
+        """;
+    CompiledVersion version = new CompiledVersion(directory, "", MEMBERS + DOCUMENTS + members, "");
+    SimulatedCluster cluster = startCluster(version, 3);
+    version.call(cluster, "addMembers");
+    fillCluster(version, cluster);
+
+    assertThat(version.submit(cluster, "closeMembers")).isInstanceOf(Outcome.Committed.class);
   }
 
   @Test
