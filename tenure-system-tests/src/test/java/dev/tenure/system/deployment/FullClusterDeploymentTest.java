@@ -1,11 +1,11 @@
 package dev.tenure.system.deployment;
 
-import dev.tenure.system.issues.ExpectedFailure;
-import dev.tenure.client.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.client.Outcome;
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.map.PlacementPolicy;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
