@@ -10,6 +10,8 @@ Kotlin keeps captured variables and delegates in synthetic fields, which were [s
 | Reject an encoding only if such a field is not at its default value | Chosen. That is exactly the write that loses state |
 | Also refuse, in a new version, every such class that a field admits | A field of type `Any` admits every helper class. So only a declared class and the named subtypes of the application's own types count |
 
+The first version exempted every constant, on the wrong guess that it is always decoded as itself. [A deployment can change or rename it](bugs/kotlin-constant-loses-captured-value.md), so only a singleton is exempt, and a constant that stored state already has.
+
 A context has no encoding of its own, so its construction is rejected instead.
 
 ## What stays different

@@ -96,15 +96,49 @@ class KotlinClassesTest {
             FARES,
             """
             static final Fare SPRING = new PromotionalFare(new BaseFare(5));
-            Fare fare = SPRING;
-            public int getCents() { return fare.getCents(); }
-            public Fare getFare() { return fare; }
+            public Fare getFare() { return SPRING; }
             public Fare getFreeFare() { return FreeFare.INSTANCE; }
             """);
 
-    assertThat(driver.commitCall("getCents")).isEqualTo("5");
     assertThat(driver.describeRejection("getFreeFare")).isEmpty();
     assertThat(driver.describeRejection("getFare")).contains("has a delegate");
+  }
+
+  @Test
+  void constantWithADelegateIsRejectedUnlessItIsAlreadyStored() {
+    String members =
+        """
+        static final Fare SPRING = new PromotionalFare(%s);
+        Fare[] fares = new Fare[2];
+        public void storeConstant() { fares[0] = SPRING; }
+        public int addFare() { fares[1] = new BaseFare(1); return fares[0].getCents(); }
+        public boolean hasConstant() { return fares[0] == SPRING; }
+        """;
+    SubjectDriver driver = createDriver(FARES, members.formatted("new BaseFare(5)"));
+    assertThat(driver.describeRejection("storeConstant")).contains("has a delegate");
+
+    // These are the bytes that an earlier release has stored for the constant.
+    SubjectDriver earlierDriver = createDriver(FARES, members.formatted("null"));
+    earlierDriver.commitCall("storeConstant");
+    driver.copyState(earlierDriver);
+    assertThat(driver.commitCall("addFare")).isEqualTo("5");
+    assertThat(driver.commitCall("hasConstant")).isEqualTo("true");
+  }
+
+  @Test
+  void exceptionKeepsItsDelegate() {
+    SubjectDriver driver =
+        createDriver(
+            """
+            class BookingException extends RuntimeException {
+              private final Comparable<String> $$delegate_0;
+              BookingException(Comparable<String> code) { $$delegate_0 = code; }
+              public String toString() { return "code " + $$delegate_0; }
+            }
+            """,
+            "public void run() { throw new BookingException(\"E42\"); }");
+
+    assertThat(driver.decodeRejection("run").toString()).isEqualTo("code E42");
   }
 
   @Test

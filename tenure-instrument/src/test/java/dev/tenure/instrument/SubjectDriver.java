@@ -12,9 +12,11 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.Footprint;
+import dev.tenure.core.value.ClassCatalog;
 import dev.tenure.core.value.ContextResolver;
 import dev.tenure.core.value.ExceptionCodec;
 import dev.tenure.core.value.StoredNames;
+import dev.tenure.core.value.ValueCodecs;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
@@ -79,6 +81,19 @@ final class SubjectDriver {
 
   static SubjectDriver ofMembers(String members) {
     return new SubjectDriver(SourceCompiler.wrapMembers(members));
+  }
+
+  /** Replaces the state with that of {@code other}, as after a deployment. */
+  void copyState(SubjectDriver other) {
+    state = other.state;
+    commitCount = other.commitCount;
+  }
+
+  /** Returns the exception with which a call is rejected, as a client decodes it. */
+  Throwable decodeRejection(String methodName) {
+    RunResult.Planned planned = (RunResult.Planned) runMethod(false, methodName);
+    return new ExceptionCodec(new ValueCodecs(ClassCatalog.ofCodeSource(model.getType())))
+        .decode(planned.result(), null);
   }
 
   RunResult runMethod(boolean isOnEventLoop, String methodName, Object... arguments) {

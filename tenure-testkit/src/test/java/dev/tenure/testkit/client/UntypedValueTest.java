@@ -14,8 +14,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,17 @@ class UntypedValueTest {
     }
   }
 
+  public static class ConflictException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient Object detail;
+
+    ConflictException(Object detail) {
+      super("conflict");
+      this.detail = detail;
+    }
+  }
+
   @Context
   public static class Account implements Payer {
     @Id final String id;
@@ -59,8 +73,30 @@ class UntypedValueTest {
       return List.of(new Line[][] {{new Line("pen", 2)}}, new UUID[0], new int[][] {{1}});
     }
 
+    public Object[] listLines() {
+      return new Line[] {new Line("pen", 2)};
+    }
+
+    public Line getFirstLine(Object lines) {
+      return ((Line[]) lines)[0];
+    }
+
+    public void throwWithAccounts() {
+      throw new ConflictException(new Account[] {this});
+    }
+
+    public SequencedSet<String> getSequencedNames() {
+      SequencedSet<String> names = new TreeSet<>(Comparator.comparing(String::strip));
+      names.addAll(getNames());
+      return names;
+    }
+
     public Map<String, Integer> getAges() {
-      Map<String, Integer> ages = new TreeMap<>(Comparator.comparing(String::strip));
+      return getSequencedAges();
+    }
+
+    public SequencedMap<String, Integer> getSequencedAges() {
+      SequencedMap<String, Integer> ages = new TreeMap<>(Comparator.comparing(String::strip));
       ages.putAll(Map.of("bob", 7, "ada", 36));
       return ages;
     }
@@ -105,6 +141,42 @@ class UntypedValueTest {
 
     assertThat(arrays).hasExactlyElementsOfTypes(Line[][].class, UUID[].class, int[][].class);
     assertThat(((Line[][]) arrays.getFirst())[0]).containsExactly(new Line("pen", 2));
+  }
+
+  @Test
+  void returnedArrayCanBeAnUntypedArgument(TenureClient client) {
+    Ref<Account> account = client.create(Account::new, "a");
+    Object lines = client.call(account, Account::listLines);
+
+    assertThat(client.call(account, Account::getFirstLine, lines)).isEqualTo(new Line("pen", 2));
+  }
+
+  @Test
+  void nodeOmitsAnUntypedArrayOfContextsFromAnException(TenureClient client) {
+    Ref<Account> account = client.create(Account::new, "a");
+
+    assertThatThrownBy(() -> client.call(account, Account::throwWithAccounts))
+        .isInstanceOfSatisfying(
+            ConflictException.class,
+            exception -> {
+              assertThat(exception.detail).isNull();
+              assertThat(exception.getSuppressed()[0]).hasMessageContaining("detail was not sent");
+            });
+  }
+
+  @Test
+  void sequencedCopyThrowsIfOnlyTheComparatorCouldAnswer(TenureClient client) {
+    Ref<Account> account = client.create(Account::new, "a");
+    SequencedMap<String, Integer> ages = client.call(account, Account::getSequencedAges);
+    SequencedSet<String> names = client.call(account, Account::getSequencedNames);
+    ages.putFirst("eve", 1);
+    names.addLast("ada");
+
+    assertThat(List.copyOf(ages.reversed().keySet())).containsExactly("bob", "ada", "eve");
+    assertThat(List.copyOf(names)).containsExactly("bob", "ada");
+    assertThatThrownBy(() -> ages.get(" ada")).hasMessageContaining("comparator");
+    assertThatThrownBy(() -> ages.reversed().get(" ada")).hasMessageContaining("comparator");
+    assertThatThrownBy(() -> names.contains(" ada")).hasMessageContaining("comparator");
   }
 
   @Test

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Stores an array as a list, and a {@code byte[]} as its bytes. In stored state, an array of a
  * subtype of the declared class follows a shape: its dimension count and the id of its innermost
  * class, followed by that class's name if it is a JDK class that has no id. So does a result that
- * is declared {@code Object} or {@code Object[]}, always with the name.
+ * is declared {@code Object} or {@code Object[]}, always with the name, and an argument that is
+ * declared {@code Object}.
  */
 final class ArrayCodec extends LibraryCodec {
   private final ValueCodec elementCodec;
@@ -35,9 +36,10 @@ final class ArrayCodec extends LibraryCodec {
       writer.output.writeByte(Tag.BYTES).writeBytes(bytes);
       return;
     }
-    boolean isUntypedResult =
-        writer.purpose == ValueWriter.Purpose.RESULT && getType().rawClass() == Object[].class;
-    if ((writer.keepsShapes() || isUntypedResult) && array.getClass() != getType().rawClass()) {
+    boolean isUntyped =
+        (writer.purpose == ValueWriter.Purpose.RESULT || writer.isInUntypedArray)
+            && getType().rawClass() == Object[].class;
+    if ((writer.keepsShapes() || isUntyped) && array.getClass() != getType().rawClass()) {
       writeArrayClass(array.getClass(), writer);
     }
     writer.output.writeByte(Tag.LIST).writeVarInt(length);

@@ -5,6 +5,8 @@ import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +18,8 @@ sealed interface ComparatorlessCopy {
   @SuppressWarnings("unchecked") // The codecs create containers of objects.
   static Object wrapContainer(Object container) {
     return container instanceof Map<?, ?> map
-        ? new CopiedMap((Map<@Nullable Object, @Nullable Object>) map)
-        : new CopiedSet((Set<@Nullable Object>) container);
+        ? new CopiedMap((SequencedMap<@Nullable Object, @Nullable Object>) map)
+        : new CopiedSet((SequencedSet<@Nullable Object>) container);
   }
 
   private static boolean requireKey(Set<?> keys, @Nullable Object key) {
@@ -31,10 +33,11 @@ sealed interface ComparatorlessCopy {
   }
 
   /** The copy of a set. */
-  final class CopiedSet extends AbstractSet<@Nullable Object> implements ComparatorlessCopy {
-    private final Set<@Nullable Object> elements;
+  final class CopiedSet extends AbstractSet<@Nullable Object>
+      implements SequencedSet<@Nullable Object>, ComparatorlessCopy {
+    private final SequencedSet<@Nullable Object> elements;
 
-    private CopiedSet(Set<@Nullable Object> elements) {
+    private CopiedSet(SequencedSet<@Nullable Object> elements) {
       this.elements = elements;
     }
 
@@ -59,6 +62,21 @@ sealed interface ComparatorlessCopy {
     }
 
     @Override
+    public void addFirst(@Nullable Object element) {
+      elements.addFirst(element);
+    }
+
+    @Override
+    public void addLast(@Nullable Object element) {
+      elements.addLast(element);
+    }
+
+    @Override
+    public SequencedSet<@Nullable Object> reversed() {
+      return new CopiedSet(elements.reversed());
+    }
+
+    @Override
     public boolean remove(@Nullable Object element) {
       return contains(element) && elements.remove(element);
     }
@@ -76,10 +94,10 @@ sealed interface ComparatorlessCopy {
 
   /** The copy of a map. */
   final class CopiedMap extends AbstractMap<@Nullable Object, @Nullable Object>
-      implements ComparatorlessCopy {
-    private final Map<@Nullable Object, @Nullable Object> entries;
+      implements SequencedMap<@Nullable Object, @Nullable Object>, ComparatorlessCopy {
+    private final SequencedMap<@Nullable Object, @Nullable Object> entries;
 
-    private CopiedMap(Map<@Nullable Object, @Nullable Object> entries) {
+    private CopiedMap(SequencedMap<@Nullable Object, @Nullable Object> entries) {
       this.entries = entries;
     }
 
@@ -90,7 +108,7 @@ sealed interface ComparatorlessCopy {
 
     @Override
     public Set<@Nullable Object> keySet() {
-      return new CopiedSet(entries.keySet());
+      return new CopiedSet(entries.sequencedKeySet());
     }
 
     @Override
@@ -111,6 +129,21 @@ sealed interface ComparatorlessCopy {
     @Override
     public @Nullable Object put(@Nullable Object key, @Nullable Object value) {
       return entries.put(key, value);
+    }
+
+    @Override
+    public @Nullable Object putFirst(@Nullable Object key, @Nullable Object value) {
+      return entries.putFirst(key, value);
+    }
+
+    @Override
+    public @Nullable Object putLast(@Nullable Object key, @Nullable Object value) {
+      return entries.putLast(key, value);
+    }
+
+    @Override
+    public SequencedMap<@Nullable Object, @Nullable Object> reversed() {
+      return new CopiedMap(entries.reversed());
     }
 
     @Override

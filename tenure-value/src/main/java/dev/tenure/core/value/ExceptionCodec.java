@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
  * Carries the exception that rejected an event to the client. Thread-safe.
  *
  * <p>The encoding has the names of the exception's class and superclasses, its message, and the
- * fields that the application declares with value types. If the application overrides {@code
- * getMessage}, the message that the override started from follows, and then any {@link
- * JdkExceptionFields}. The client instantiates the first of those classes that it has and can give
- * that message. {@link StackTraces} adds frames and causes.
+ * fields that the application declares with value types, including Kotlin's delegates. If the
+ * application overrides {@code getMessage}, the message that the override started from follows, and
+ * then any {@link JdkExceptionFields}. The client instantiates the first of those classes that it
+ * has and can give that message. {@link StackTraces} adds frames and causes.
  */
 public final class ExceptionCodec {
   private static final int MAX_MESSAGE_LENGTH = 16_384;
@@ -87,6 +87,7 @@ public final class ExceptionCodec {
     }
     ValueWriter writer =
         new ValueWriter(resolver, ValueWriter.Purpose.RESULT, 2 * thrown.encodedNames().length);
+    writer.isException = true;
     writeMessage(exception.getMessage(), writer.output.writeRaw(thrown.encodedNames()));
     int summarySize = writer.output.getSize();
     try {
@@ -114,7 +115,9 @@ public final class ExceptionCodec {
     for (StructMembers.Member member : members.listMembers()) {
       output.writeInt(member.id());
       try {
-        byte[] encoded = member.codec().encodeResult(values[member.index()], resolver);
+        ValueWriter writer = new ValueWriter(resolver, ValueWriter.Purpose.RESULT);
+        writer.isException = true;
+        byte[] encoded = writer.writeValue(member.codec(), values[member.index()]).toByteArray();
         ValueWriter.checkSize(output.getSize() + encoded.length);
         output.writeRaw(encoded);
       } catch (InvalidValueException e) {
@@ -305,14 +308,15 @@ public final class ExceptionCodec {
         exceptionClass,
         unused -> {
           SequencedMap<Field, ValueCodec> fields = new LinkedHashMap<>();
-          ValueType.of(exceptionClass)
-              .listFields()
-              .forEach((field, type) -> {
-                if (codecs.getCatalog().allowsClass(field.getDeclaringClass())
-                    && isValueType(type)) {
-                  fields.put(field, codecs.getCodec(type));
-                }
-              });
+          SequencedMap<Field, ValueType> types = ValueType.of(exceptionClass).listFields();
+          HiddenFields.of(exceptionClass)
+              .listDelegateFields()
+              .forEach(field -> types.put(field, ValueType.of(field.getType())));
+          types.forEach((field, type) -> {
+            if (codecs.getCatalog().allowsClass(field.getDeclaringClass()) && isValueType(type)) {
+              fields.put(field, codecs.getCodec(type));
+            }
+          });
           return new StructMembers(fields);
         });
   }

@@ -4,13 +4,15 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The synthetic instance fields of one class, in which Kotlin keeps captured variables and the
- * delegates of {@code by}. They have no stable names, and are never encoded. Immutable.
+ * delegates of {@code by}. They have no stable names, and are never stored. Immutable.
  */
 public final class HiddenFields {
   private static final ClassValue<HiddenFields> INSTANCES =
@@ -44,6 +46,20 @@ public final class HiddenFields {
 
   public boolean isEmpty() {
     return fields.isEmpty();
+  }
+
+  /** Returns the fields of delegates. Of fields with one name, it has that of the superclass. */
+  List<Field> listDelegateFields() {
+    Set<String> names = new HashSet<>();
+    return fields.reversed().stream()
+        .filter(field -> field.getName().startsWith("$$delegate_") && names.add(field.getName()))
+        .toList();
+  }
+
+  /** Returns whether no constructor has a parameter that these fields could capture. */
+  boolean areIndependentOfArguments() {
+    return Arrays.stream(type.getDeclaredConstructors())
+        .allMatch(constructor -> constructor.isSynthetic() || constructor.getParameterCount() == 0);
   }
 
   /** Returns why the class cannot be stored, and what to declare instead. */

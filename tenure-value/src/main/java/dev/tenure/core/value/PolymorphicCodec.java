@@ -28,6 +28,11 @@ final class PolymorphicCodec extends ValueCodec {
   @Override
   void writeValue(Object value, ValueWriter writer) {
     if (StoredNames.isContextClass(value.getClass())) {
+      // No client can decode this field, and one of format 8 would lose the exception's class.
+      if (writer.isException && writer.isInUntypedArray) {
+        throw new InvalidValueException(
+            "a context in an array cannot be sent as " + getType() + "; use a Ref");
+      }
       contextCodec.writeValue(value, writer);
       return;
     }
@@ -40,9 +45,8 @@ final class PolymorphicCodec extends ValueCodec {
       codecs.getExactCodec(getType()).writeValue(value, writer);
       return;
     }
-    if (value instanceof Object[]
-        && (writer.keepsShapes() || writer.purpose == ValueWriter.Purpose.RESULT)
-        && !codecs.isSelectable(storedClass)) {
+    boolean isUntypedArray = value instanceof Object[] && !codecs.isSelectable(storedClass);
+    if (isUntypedArray) {
       // The array's shape names its class.
       storedClass = Object[].class;
     }
@@ -65,9 +69,12 @@ final class PolymorphicCodec extends ValueCodec {
       ResultShapes.writeShape(value, writer);
     }
     boolean hadSortedArgument = writer.hasSortedTypeArgument;
+    boolean wasInUntypedArray = writer.isInUntypedArray;
     writer.hasSortedTypeArgument |= hasSortedArgument;
+    writer.isInUntypedArray |= isUntypedArray;
     writer.writeSelectedValue(codec, storedClass == List.class ? copyToList(value, writer) : value);
     writer.hasSortedTypeArgument = hadSortedArgument;
+    writer.isInUntypedArray = wasInUntypedArray;
   }
 
   /** An argument or result is a copy, so a view such as {@code Map.values()} may become a list. */

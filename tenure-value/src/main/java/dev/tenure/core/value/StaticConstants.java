@@ -134,6 +134,10 @@ final class StaticConstants {
     return candidates.size() == 1 ? candidates.getFirst() : null;
   }
 
+  int getCount() {
+    return constants.size();
+  }
+
   @SuppressWarnings("ReferenceEquality") // Only the constant itself has its synthetic fields.
   boolean isOwnConstant(Object object) {
     return ownConstants.stream().anyMatch(constant -> constant == object);

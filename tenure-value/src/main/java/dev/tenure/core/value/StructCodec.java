@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,9 @@ final class StructCodec extends ValueCodec {
 
   /** The indexes of all components of a record. Empty for a plain class. */
   private final BitSet componentIndexes = new BitSet();
+
+  /** The ids of the constants with hidden fields that were decoded from stored state. */
+  private final Set<Long> storedConstantIds = ConcurrentHashMap.newKeySet();
 
   /** Resolved on first use, because a class can contain itself. */
   private volatile @Nullable StructMembers members;
@@ -177,8 +182,18 @@ final class StructCodec extends ValueCodec {
     writer.isStoredState = wasStoredState;
   }
 
-  /** A client knows only the constants that a class declares itself. */
+  /**
+   * A client knows only the constants that a class declares itself. A deployment can change or
+   * rename a constant, so only a singleton may be stored without its hidden fields. A constant that
+   * stored state already has must stay writable, since a run encodes what it has read.
+   */
   private boolean isDecodedAsConstant(Object value, long objectId, ValueWriter writer) {
+    if (objectId < 0
+        && writer.purpose == ValueWriter.Purpose.VALUE
+        && writer.resolver instanceof ObjectIdentities.Provider) {
+      return storedConstantIds.contains(objectId)
+          || (getConstants().getCount() == 1 && hiddenFields.areIndependentOfArguments());
+    }
     return objectId < 0
         && (writer.purpose != ValueWriter.Purpose.RESULT
             || getConstants().isOwnConstant(ConstantAliases.resolveAlias(value)));
@@ -221,6 +236,9 @@ final class StructCodec extends ValueCodec {
       Object constant =
           getConstants().findConstant(metadata, values, isRewritten && !reader.isClientInput);
       if (constant != null && !reader.hasOtherRetainedMembers(constant)) {
+        if (!hiddenFields.isEmpty() && reader.resolver instanceof ObjectIdentities.Provider) {
+          storedConstantIds.add(getConstants().getId(constant));
+        }
         return metadata.hasUnknownMembers && reader.resolver instanceof ObjectIdentities.Provider
             ? createAlias(constant, reader)
             : constant;

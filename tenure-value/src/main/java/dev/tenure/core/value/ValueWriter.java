@@ -36,6 +36,12 @@ final class ValueWriter {
   /** Whether a result's current part is within a generic subtype with a sorted type argument. */
   boolean hasSortedTypeArgument;
 
+  /** Whether the values are the fields of an exception. */
+  boolean isException;
+
+  /** Whether the current part is within an array that is selected as {@code Object[]}. */
+  boolean isInUntypedArray;
+
   /** Whether hash maps and sets are written in canonical order, even in stored state. */
   boolean sortsHashTables;
 
