@@ -15,5 +15,9 @@ The bug fixes after 3c12e536 need a few new formats, and a cluster of version 8 
 | The mark of a call's named class | A request's class id; an inspection's tokens; a report's restore flag |
 | The commands that repair subscriptions | A creation's complete subscription |
 
+One exception: below version 9, `recover` stores an index's state until its repair ends, if every answering node is new. Version 8 ignores that unit, by its code; no rollback was run in that interval.
+
+The fixture `format-9` holds what had landed by 2062d5e3. A later addition to this version needs a further fixture beside it.
+
 ## Cost
 Until finalization, the fixes in the left column do not apply. [Upgrading](../docs/upgrading.md) lists them.
