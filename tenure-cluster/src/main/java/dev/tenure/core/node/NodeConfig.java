@@ -80,7 +80,9 @@ public record NodeConfig(
       this.seeds = seeds;
     }
 
-    /** Lets a sole node admit others, since its next start will have them as seeds. */
+    /**
+     * Lets a node of a small cluster admit others, since its next start will have them as seeds.
+     */
     public Builder setSeedsManaged(boolean areSeedsManaged) {
       this.areSeedsManaged = areSeedsManaged;
       return this;

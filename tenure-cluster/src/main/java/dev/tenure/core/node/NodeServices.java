@@ -194,6 +194,11 @@ final class NodeServices implements ReplicationHost.Listener {
   }
 
   @Override
+  public int getToleratedFaultCount() {
+    return getMap().replicationFactor() / 2;
+  }
+
+  @Override
   public void onGroupChanged(int group) {
     placement.onGroupChanged(group);
   }

@@ -65,18 +65,18 @@ public record FoundingPlan(
   /**
    * Returns why {@code self} must admit no node to the cluster of {@code map}, or null if it may.
    *
-   * <p>A copy of a sole node's disk names no other node. After the growth, only its seeds can tell
-   * it that such a copy is old, and one of them must have a current disk.
+   * <p>The disks of a small cluster may all become old copies, which name no later node. Only the
+   * seeds can then expose them, so members and seeds must outnumber the disks that may be old.
    */
   @Nullable String findGrowthObstacle(Address self, ClusterMap map) {
-    int requiredCount = map.replicationFactor() / 2;
+    int requiredCount = map.replicationFactor() / 2 + 1 - map.getProcesses().size();
     if (areSeedsManaged
-        || map.getProcesses().size() > 1
-        || seeds.stream().filter(seed -> !seed.sharesProcessWith(self)).count() >= requiredCount) {
+        || requiredCount <= 0
+        || seeds.stream().filter(seed -> map.findMember(seed) == null).count() >= requiredCount) {
       return null;
     }
-    return ("the only node %s would lead alone from an old copy of its disk; restart it with at"
-            + " least %d of the new nodes in --seeds, and without --initial-nodes")
+    return ("after the growth, node %s would lead alone or with too few others from an old copy of its"
+            + " disk; restart it with at least %d of the new nodes in --seeds, and without --initial-nodes")
         .formatted(self.getProcess(), requiredCount);
   }
 

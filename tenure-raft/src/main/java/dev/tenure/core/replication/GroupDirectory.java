@@ -16,4 +16,7 @@ public interface GroupDirectory {
 
   /** Returns the nodes that this node was configured with, which no old disk can change. */
   List<Address> getSeeds();
+
+  /** Returns how many of a group's disks may be old copies once it has all its replicas. */
+  int getToleratedFaultCount();
 }

@@ -252,7 +252,7 @@ final class Recovery {
   private void finishRoundIfComplete() {
     round.putReply(self, describeReplica(nonce));
     Map.Entry<Address, RecoveryReply> best = round.getBest();
-    missingNodes = round.findMissingNodes(group.host.directory().getSeeds());
+    missingNodes = round.findMissingNodes(group.host.directory());
     addContacts(missingNodes);
     isVoterInBestLog = best.getValue().membership().voters().contains(self);
     if (best.getValue().membership().voters().isEmpty()) {

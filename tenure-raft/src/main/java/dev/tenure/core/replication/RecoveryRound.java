@@ -47,17 +47,21 @@ final class RecoveryRound {
    * replica does not count, since the group may have moved on.
    *
    * <p>The best membership may itself be rolled back, unless a verified replica confirms it. So the
-   * hosts in this node's map are awaited too. A sole voter has no witness at all, and its map may
-   * be as old as its log: it also awaits the {@code seeds}, and the hosts in their maps.
+   * hosts in this node's map are awaited too. Voters that are so few that all may be old copies
+   * have no witness, and their maps may be as old as their logs. They also await the seeds, and the
+   * hosts in the seeds' maps.
    */
-  Set<Address> findMissingNodes(List<Address> seeds) {
+  Set<Address> findMissingNodes(GroupDirectory directory) {
     RecoveryReply best = getBest().getValue();
     List<Address> voters = best.membership().voters();
     Set<Address> missingNodes = new TreeSet<>(best.recentMembers());
-    if (voters.equals(List.of(self))) {
-      missingNodes.addAll(seeds);
+    boolean isUnconfirmed = voters.stream().noneMatch(this::isVerified);
+    if (isUnconfirmed
+        && voters.contains(self)
+        && voters.size() <= directory.getToleratedFaultCount()) {
+      missingNodes.addAll(directory.getSeeds());
       replies.values().forEach(reply -> missingNodes.addAll(reply.mappedHosts()));
-    } else if (voters.stream().noneMatch(this::isVerified)) {
+    } else if (isUnconfirmed) {
       missingNodes.addAll(Objects.requireNonNull(replies.get(self)).mappedHosts());
     }
     missingNodes.removeAll(replies.keySet());

@@ -8,6 +8,7 @@ import dev.tenure.client.TenureClient;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.system.deployment.ApplicationJars;
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.simulation.SimulatedDisk;
@@ -69,10 +70,36 @@ class SmallDiskTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(message = "the size of a node's files")
+  void burstThatExceedsHalfOfTheDiskIsRefused() {
+    long diskBytes = 4 << 20;
+    CodeBundle bundle = CodeBundle.of(ApplicationJars.readClassFiles(Document.class));
+    ReplicationOptions options = new ReplicationOptions(64 << 10, 256 << 10, 1 << 20);
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(() -> ApplicationJars.createRunner(bundle))
+            .configureNodes(config -> config.setReplicationOptions(options.fitToDisk(diskBytes)))
+            .start();
+    Ref<Document> document = cluster.getClient().create(Document::new, "a");
+    List<TenureClient> clients =
+        IntStream.range(0, 60).mapToObj(_ -> new TenureClient(cluster.addClient())).toList();
+    clients.forEach(client -> client.call(document, Document::replaceText, 1));
+    SimulatedNode leader = cluster.awaitLeader(cluster.findHomeShard(document));
+    cluster.getNodes().stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::pause);
+
+    for (int index = 0; index < clients.size(); index++) {
+      var _ = clients.get(index).submit(document, Document::replaceText, 100_000 + index);
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertFilesFit(cluster, diskBytes);
+  }
+
   private static void assertFilesFit(SimulatedCluster cluster, long diskBytes) {
     for (SimulatedNode node : cluster.getNodes()) {
       SimulatedDisk disk = node.getDisk();
       assertThat(disk.listFiles().stream().mapToLong(file -> disk.getContents(file).length).sum())
+          .as("the size of a node's files")
           .isLessThan(diskBytes);
     }
   }

@@ -57,6 +57,29 @@ final class MissingMemberTest extends ThreeVoterScenario {
   }
 
   @Test
+  void oldCopiesOfTwoFoundersOfFiveAwaitTheirSeeds() {
+    List<RaftNode> founders = List.of(leader, second);
+    changeVoters(founders);
+    List<SimulatedDisk.Image> copies =
+        founders.stream().map(node -> node.disk.copyImage()).toList();
+    third.host.removeGroup(GROUP);
+    changeVoters(cluster.nodes);
+    cluster.commitValue(GROUP);
+    cluster.nodes.forEach(RaftNode::losePower);
+    for (RaftNode founder : founders) {
+      founder.toleratedFaultCount = 2;
+      founder.mappedHosts = RaftCluster.getAddresses(founders);
+      founder.seeds = RaftCluster.getAddresses(voters);
+      rebootOnCopy(founder, copies.get(founders.indexOf(founder)));
+    }
+
+    assertNoNewLeader();
+
+    List.of(third, spare, fifth).forEach(RaftNode::restartProcess);
+    cluster.awaitConvergence(GROUP);
+  }
+
+  @Test
   void unverifiedVoterDoesNotConfirmThatAReplicaIsNoVoter() {
     cluster.holdMessages(second, third, RaftMessage.RecoveryReply.class);
     PacketFilter replies = cluster.holdMessages(second, spare, RaftMessage.RecoveryReply.class);

@@ -19,6 +19,7 @@ final class RaftNode implements ReplicationHost.Listener {
   ReplicationHost host;
   List<Address> mappedHosts = List.of();
   List<Address> seeds = List.of();
+  int toleratedFaultCount = 1;
 
   private final RaftCluster cluster;
   private final Map<Integer, CheckedStateMachine> stateMachines = new HashMap<>();
@@ -79,6 +80,11 @@ final class RaftNode implements ReplicationHost.Listener {
   @Override
   public boolean permitsFirstElection(int group, long generation) {
     return true;
+  }
+
+  @Override
+  public int getToleratedFaultCount() {
+    return toleratedFaultCount;
   }
 
   @Override

@@ -6,18 +6,20 @@ import dev.tenure.Ref;
 import dev.tenure.client.TenureClient;
 import dev.tenure.client.WatchListener;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
 import dev.tenure.testkit.SimulatedClient;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.TenureTest;
+import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** An unavailable shard affects only its own watches, which all report it. */
+/** A late result or an unavailable shard affects only its own watches, which all report it. */
 @TenureTest(value = Tally.class, isBalancerEnabled = false)
 class WatchOutageTest {
   private static final int WATCH_COUNT = 1_000;
@@ -50,6 +52,25 @@ class WatchOutageTest {
     connection = cluster.addClient();
     watcher = new TenureClient(connection);
     tally = client.create(Tally::new, "root");
+  }
+
+  @Test
+  void lateResultIsARetryableFailure() {
+    client.call(tally, Tally::setLabel, "x");
+    PacketFilter results =
+        cluster
+            .getNetwork()
+            .holdPackets(packet ->
+                packet.destination().equals(connection.getAddress())
+                    && packet.payload().length > Reply.MAX_UNANNOUNCED_BYTES);
+
+    watcher.watch(tally, Tally::repeatLabel, 65_530, recorder);
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(recorder.failureCount).isEqualTo(1);
+    results.stopCapture();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(recorder.values).containsExactly("x".repeat(65_530));
   }
 
   @Test

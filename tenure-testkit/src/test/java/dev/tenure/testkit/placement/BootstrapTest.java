@@ -148,6 +148,26 @@ class BootstrapTest {
   }
 
   @Test
+  void twoFoundersOfFiveReplicasAdmitNoNodeUntilTheirSeedsNameOne() {
+    List<Address> founders = List.of(SEED, new Address("second", 1));
+    Address third = new Address("third", 1);
+    NodeConfig.Builder config =
+        NodeConfig.builder(founders).setInitialNodeCount(2).setReplicationFactor(5);
+    StandaloneNode first =
+        new StandaloneNode(simulation, network, SEED, config.build()).foundCluster();
+    startNode(founders.getLast(), config);
+    simulation.runFor(Duration.ofSeconds(5));
+    Node joiner = startNode(third, NodeConfig.builder(founders));
+
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(joiner.getMap()).isNull();
+
+    first.restart(SEED, NodeConfig.builder(List.of(SEED, third)).build());
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(joiner.isReady()).isTrue();
+  }
+
+  @Test
   void replacementWithoutSeedsRejoins() {
     SimulatedCluster cluster = Clusters.startCluster(3);
     Address address = cluster.getNodes().getLast().getAddress();
