@@ -110,11 +110,17 @@ final class IgnoredFields {
         && !isVisibleToJackson(field);
   }
 
-  /** The accessors of a field {@code isAdmin} form Jackson's property {@code admin}. */
+  /**
+   * The accessors of a field {@code isAdmin} form Jackson's property {@code admin}, but {@code
+   * getIsAdmin}, {@code setIsAdmin} and a record's component form {@code isAdmin}.
+   */
   private boolean isIgnoredWithoutPrefix(String field, Direction direction) {
     String property = field.replaceFirst("^is(?=\\p{Lu})", "");
     boolean isSeparateProperty =
         annotated.isPublicField(field)
+            || annotated.isRecord()
+            || hasMethod("get" + field)
+            || (direction == Direction.INPUT && hasMethod("set" + field))
             || annotated.getFieldNames().stream().anyMatch(property::equalsIgnoreCase)
             || selectUses(properties, field)
                 .anyMatch(
@@ -126,6 +132,11 @@ final class IgnoredFields {
             .stream()
                 .anyMatch(
                     name -> name.direction == direction && name.text.equalsIgnoreCase(property));
+  }
+
+  private boolean hasMethod(String name) {
+    return annotated.getInstanceMethods().stream()
+        .anyMatch(method -> method.methodName().stringValue().equalsIgnoreCase(name));
   }
 
   /** Jackson keeps the accessors with {@code JsonProperty} of a property that is partly ignored. */

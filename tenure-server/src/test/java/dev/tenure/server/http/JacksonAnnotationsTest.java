@@ -217,6 +217,30 @@ class JacksonAnnotationsTest {
     }
   }
 
+  static final class Invoice {
+    private Boolean isPaid;
+
+    public Boolean getIsPaid() {
+      return isPaid;
+    }
+
+    public void setIsPaid(Boolean isPaid) {
+      this.isPaid = isPaid;
+    }
+
+    @JsonIgnore
+    public boolean getPaid() {
+      return Boolean.TRUE.equals(isPaid);
+    }
+  }
+
+  record Contract(boolean isActive) {
+    @JsonIgnore
+    public boolean getActive() {
+      return isActive;
+    }
+  }
+
   @Context
   static class Account {
     @JsonView(Object.class)
@@ -296,6 +320,14 @@ class JacksonAnnotationsTest {
 
     assertThat(members.inputNames()).containsOnlyKeys("isOpen", "isActive");
     assertThat(members.outputNames()).containsOnlyKeys("isOpen", "isActive");
+  }
+
+  @Test
+  void ignoredAliasOfABooleanPropertyHidesNothing() {
+    assertThat(JacksonAnnotations.getMembers(Invoice.class).inputNames()).containsOnlyKeys("isPaid");
+    assertThat(JacksonAnnotations.getMembers(Invoice.class).outputNames()).containsOnlyKeys("isPaid");
+    assertThat(JacksonAnnotations.getMembers(Contract.class).inputNames()).containsOnlyKeys("isActive");
+    assertThat(JacksonAnnotations.getMembers(Contract.class).outputNames()).containsOnlyKeys("isActive");
   }
 
   @Test
