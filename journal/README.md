@@ -30,6 +30,8 @@ A new entry goes into its group, and marks those that it supersedes.
 - [A sender always reads its recipients' headers](recipients-by-incarnation.md)
 - [Published messages: storage, order and delivery](publishing.md)
 - [Refusal codes, and the event as a state machine](refusal-codes.md)
+- [Opening a context claims its header](opening-claims-the-header.md)
+- [Sweeping the timers of deleted contexts](sweeping-timers.md)
 
 ## Contention
 
@@ -71,6 +73,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Bounding a node's memory](memory-limits.md)
 - [Bounding a run's memory and library calls](run-limits.md)
 - [Large values beside the event loop](large-values.md)
+- [Every buffer, queue and table, and what bounds it](memory-bounds.md)
 
 ## Replication and the log
 
@@ -156,6 +159,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [A result keeps the JDK's comparators](result-comparators.md)
 - [A recursive deletion selects its contexts at the call](recursive-deletion.md)
 - [The remaining silent differences of values and versions](remaining-differences.md)
+- [Reject the write that would lose a synthetic field](kotlin-hidden-state.md)
 
 ## Deployments
 
@@ -167,6 +171,8 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Oversized methods of stored applications: the outliner goes, the stubs stay](oversized-stored-methods.md)
 - [`cluster start` never deploys](start-never-deploys.md)
 - [A migration stores its pending calls](migration-pending-calls.md)
+- [Timers, outcomes and backlogs are stored state](class-changes-and-stored-values.md)
+- [An index records that it is complete, and is repaired in place](index-states.md)
 
 ## Clients and HTTP
 
@@ -181,6 +187,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Which members JSON has, and which ids a URL can name](json-members.md)
 - [Wrong answers at the edges: JSON, ids, placeholders and futures](edge-conversions.md)
 - [A token is signed, and its validity is replicated](named-tokens.md)
+- [Aliases of a keyed call](call-aliases.md)
 
 ## Operation
 
@@ -196,6 +203,9 @@ A new entry goes into its group, and marks those that it supersedes.
 - [`tenure explain` is a dry run](explain.md)
 - [A status page that says what it does not know](status-page-truth.md)
 - [Packaging and alerts](packaging-and-alerts.md)
+- [One access rule for each method of each class](access-rules.md)
+- [Revocations only accumulate](revocations.md)
+- [Version 9](version-9.md)
 
 ## Examples and documentation
 
@@ -224,6 +234,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [An independent trial of format 6](format-6-trial.md)
 - [A review of the whole code base](code-review.md)
 - [A review of the tests that were changed](review-of-changed-tests.md)
+- [A model of changing classes](model-of-changing-classes.md)
 
 ## Benchmarks
 
@@ -238,6 +249,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [The final figures, and the runs of earlier commits](final-figures.md)
 - [Measuring the work on contention and cost](measuring-contention-and-cost.md). **Partly superseded:** the figures, by [docs/performance.md](../docs/performance.md).
 - [Separate machines](separate-machines.md). **Partly superseded:** the figures, by [docs/separate-machines.md](../docs/separate-machines.md).
+- [What the bug fixes cost the main job](cost-of-the-bug-fixes.md)
 
 ## Bugs
 
@@ -245,10 +257,14 @@ One file for each bug: who found it, its cause, the fix, its cost and its test. 
 
 ### Open, or partly open
 
+- [A burst that is large against the disk still fills it (open)](bugs/burst-fills-a-small-disk.md)
+- [A forced recovery loses older data that was transferred to the shard (open)](bugs/recovery-loses-transferred-data.md)
 - [A method with thousands of null tests or comparisons no longer loads (open)](bugs/long-method-no-longer-loads.md)
 - [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
+- [A supplied component can still change without a confirmation (open)](bugs/supplied-component-changes.md)
 - [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
 - [After a plain restore, deleting a member of a large owner was `overloaded`](bugs/deletion-is-overloaded-after-restore.md)
+- [At the storage limit, small assignments of many indexed fields are refused (open)](bugs/indexed-assignments-refused-at-the-limit.md)
 
 ### Superseded
 
@@ -303,40 +319,67 @@ A later design replaced the fix, or a part of it.
 
 ### Others
 
+- [A JSON argument bypassed its class's setter](bugs/json-argument-bypasses-setter.md)
+- [A Java client could not read a `PriorityQueue` of contexts](bugs/priority-queue-of-contexts-is-unreadable.md)
+- [A Kotlin exception lost its delegate](bugs/kotlin-exception-loses-delegate.md)
+- [A Kotlin follow-up to a method with a result was rejected](bugs/kotlin-follow-up-names-adapter.md)
+- [A `LinkedList` that 0.1.0 stored iterated like an `ArrayDeque`](bugs/released-linked-list-iterates-as-array-deque.md)
+- [A `Ref` to a dropped class made its holder unreadable](bugs/ref-to-dropped-class-breaks-holder.md)
+- [A `deploy` that outlives a recovery records a lost purge as finished](bugs/deployment-outlives-recovery.md)
 - [A benchmark's check passed without the events, and refusals lowered its latency](bugs/benchmark-check-misses-lost-events.md)
 - [A blocking call in a dependent stage commits and throws](bugs/blocking-call-commits-and-throws.md)
 - [A bridge partition refuses half of the events](bugs/bridge-partition.md)
+- [A browser's `EventSource` closed for good in a rolling restart](bugs/event-source-closes-for-good.md)
+- [A call of a dropped instance was not rejected as absent](bugs/call-of-dropped-instance-is-not-absent.md)
+- [A call ran on an instance of another subclass](bugs/call-ignores-named-class.md)
 - [A certificate expires without warning](bugs/certificate-expires-without-warning.md)
+- [A class that had become abstract could gain no field](bugs/abstract-class-blocks-added-field.md)
+- [A client could not send Kotlin's empty list](bugs/kotlin-client-cannot-send-empty-list.md)
 - [A client forgot an unresolved key that its caller still retried](bugs/unresolved-key-evicted.md)
+- [A client in an executable jar could not read a renamed class](bugs/renamed-class-in-executable-jar.md)
+- [A client of format 8 lost the class of an exception with an array of contexts](bugs/array-of-contexts-costs-exception-its-class.md)
+- [A client ran restricted and internal methods](bugs/override-escapes-access-annotations.md)
 - [A client refuses requests after its round trip rises above 500 ms](bugs/increased-round-trip-causes-refusals.md)
 - [A client that saturates its link gets thousands of unknown outcomes](bugs/saturated-uplink-leaves-outcomes-unknown.md)
 - [A client with two jars misreports outcomes](bugs/client-with-two-jars.md)
 - [A client's submission queue has no bound, and outlives its loop](bugs/client-submission-queue-unbounded.md)
+- [A cluster file with a named token switched TLS off](bugs/cluster-file-with-token.md)
 - [A collection in a generic result loses its class, or is rejected](bugs/generic-result-loses-collection-class.md)
 - [A committed key is later called refused](bugs/committed-key-is-later-called-refused.md)
-- [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
 - [A committed keyed HTTP request is repeated as 404 or 400 after a deployment](bugs/repeated-key-gets-404.md)
+- [A committed keyed call is looked up as refused after a long partition](bugs/unsent-repetition-dates-committed-call.md)
 - [A constant in a pending timer was a copy after a deployment added `==`](bugs/timer-argument-first-compared-by-identity.md)
 - [A constant with a part that inherits `equals` lost its identity](bugs/constant-with-parts-without-equals.md)
+- [A contended `int` above 2^30 read as negative](bugs/assumed-counter-overflows-int.md)
+- [A converting setter made a valid argument a rejection](bugs/converting-setter-rejects-argument.md)
 - [A copy of a local cluster joins its running original](bugs/local-copy-joins-its-original.md)
 - [A correct shortcut before `equals` rejected its event](bugs/shortcut-before-type-test-rejected.md)
 - [A course of about 2^31 credits passed the credit limit](bugs/credit-sum-overflows.md)
+- [A creation's first string counted twice against the size limit](bugs/creation-counts-string-twice.md)
 - [A cross-listing kept a student in a department](bugs/cross-listing-blocks-leaving.md)
 - [A damaged sole node sometimes stopped its metadata group too](bugs/damaged-sole-node-test.md)
 - [A dead learner blocks the restart after a power loss](bugs/dead-learner-blocks-restart.md)
-- [A `deploy` that outlives a recovery records a lost purge as finished](bugs/deployment-outlives-recovery.md)
+- [A deployment changed the captured value of a stored Kotlin constant](bugs/kotlin-constant-loses-captured-value.md)
+- [A deployment changed the messages in a backlog](bugs/deployment-changes-messages.md)
 - [A deployment over an unloadable application missed timers and constants](bugs/stubs-hide-timers-and-constants.md)
+- [A deployment switches uniqueness off](bugs/deployment-suspends-unique-index.md)
 - [A deployment that narrowed a sorted type merged tied contexts](bugs/narrowed-wrapper-loses-elements.md)
 - [A deployment turned a shared object into copies](bugs/deployment-splits-shared-object.md)
 - [A deposit committed to a context whose constructor had thrown](bugs/failed-constructor-keeps-id.md)
 - [A directory of an unreleased build fails with a decoding error](bugs/unreleased-map-layout.md)
 - [A directory that was replaced by a quick copy lost later writes](bugs/quickly-copied-directory-goes-unnoticed.md)
 - [A directory that was replaced during its check went unnoticed](bugs/replaced-directory-goes-unnoticed.md)
+- [A disk of the documented size filled for good](bugs/log-fills-the-documented-disk.md)
+- [A disk stall of 4 s ended two of three nodes](bugs/stalled-disks-exhaust-the-heap.md)
 - [A dominator refresh that walked every path](bugs/dominator-walk-of-every-path.md)
+- [A double click on the site dropped two courses](bugs/double-click-drops-two-courses.md)
 - [A dropped field returns when a final field reuses its name](bugs/dropped-final-field-returns.md)
 - [A dropped subtype left its ownership edges](bugs/dropped-subtype-keeps-its-edges.md)
 - [A failed `stat` passed for an absent file](bugs/failed-stat-passes-for-absent-file.md)
 - [A failover during an overrun's validation made a dead letter of a valid run](bugs/failover-during-an-overrun-makes-a-dead-letter.md)
+- [A field that JSON cannot set was reset](bugs/hidden-json-field-overwritten.md)
+- [A field that derives from an existing parameter was added without confirmation](bugs/derived-initial-value-is-not-confirmed.md)
+- [A field that returned with another type corrupted timers and stored outcomes](bugs/sent-class-forgets-removed-fields.md)
 - [A file is synced through another descriptor than the one that wrote it](bugs/sync-through-another-descriptor.md)
 - [A final field with two values after a failover](bugs/final-field-with-two-values.md)
 - [A follow-up that reached its time limit on a stale cache became a dead letter](bugs/time-limit-on-a-stale-cache.md)
@@ -346,19 +389,20 @@ A later design replaced the fix, or a part of it.
 - [A founder of an added shard voted with an empty log](bugs/founder-votes-with-an-empty-log.md)
 - [A freed quota seat was never offered, and a newcomer took it](bugs/revoked-offer-frees-no-quota-seat.md)
 - [A full cluster refused to delete a context that shares a member](bugs/full-cluster-refuses-deletion.md)
+- [A full log ended the node that had to store a refusal](bugs/full-log-refuses-an-outcome.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
-- [A Java client could not read a `PriorityQueue` of contexts](bugs/priority-queue-of-contexts-is-unreadable.md)
 - [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
-- [A keyed call inherits the timeout or expiry of another](bugs/keyed-call-inherits-another-calls-end.md)
 - [A keyed HTTP call that a deployment overtakes after 3.5 s ends unknown](bugs/overtaken-keyed-call-ends-unknown.md)
+- [A keyed call inherits the timeout or expiry of another](bugs/keyed-call-inherits-another-calls-end.md)
 - [A keyed request runs twice after a long pause](bugs/keyed-request-runs-twice-after-pause.md)
+- [A late result of a watch closed the whole client](bugs/late-result-closes-client.md)
+- [A later subscription got messages that were acknowledged before it](bugs/later-subscription-gets-earlier-messages.md)
 - [A lazily initialized collection that a deployment added was never initialized](bugs/added-collection-is-never-null.md)
 - [A leader behind two relays is reported as `no majority`](bugs/unreachable-leader-called-lost-majority.md)
 - [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
 - [A limit behind the use of an unowned context refused a valid event](bugs/limit-behind-unowned-use.md)
-- [A `LinkedList` that 0.1.0 stored iterated like an `ArrayDeque`](bugs/released-linked-list-iterates-as-array-deque.md)
 - [A log segment that a large frame had extended kept its size](bugs/extended-segment-keeps-its-size.md)
 - [A long follow-up missed the cache in every try](bugs/long-follow-up-misses-in-every-try.md)
 - [A look-up accepts a browser's Basic credentials](bugs/look-up-accepts-basic-credentials.md)
@@ -368,68 +412,118 @@ A later design replaced the fix, or a part of it.
 - [A map was unreadable after a drop made its keys equal](bugs/dropped-key-component-makes-map-unreadable.md)
 - [A map was unreadable once a deployment removed the last `==` of its keys](bugs/removed-comparison-makes-a-map-unreadable.md)
 - [A metrics scraper must hold the client token](bugs/scraper-holds-client-token.md)
+- [A migration started again after its method had moved](bugs/moved-method-repeats-migration.md)
+- [A migration's progress survived the drop of its class](bugs/migration-progress-survives-drop.md)
+- [A mix of loads exhausted the heap, although each was within its share](bugs/shares-exceed-the-heap-together.md)
 - [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
 - [A newly assigned constant gets the removed field of a stored one](bugs/assigned-constant-inherits-removed-field.md)
 - [A node is ready during a snapshot transfer](bugs/ready-during-snapshot-transfer.md)
+- [A node of the previous build repeated a moved migration](bugs/old-node-repeats-moved-migration.md)
 - [A node without a replica keeps its own jar after `restore`](bugs/restored-version-on-node-without-replica.md)
 - [A node's exit and a late answer under overload were not reproduced](bugs/overload-exits-and-late-answers.md)
+- [A null collection of Kotlin was returned empty](bugs/kotlin-null-collection-is-empty.md)
+- [A page of the site stopped updating silently](bugs/site-page-stops-updating-silently.md)
 - [A pause that made follow-ups dead letters](bugs/pause-makes-follow-ups-dead-letters.md)
+- [A printed `--drop` was ambiguous with itself](bugs/printed-drop-is-ambiguous-with-itself.md)
 - [A priority or LIFO queue in an argument became FIFO](bugs/queue-argument-becomes-fifo.md)
 - [A purge does not count the references that a record's constructor adds](bugs/purge-misses-added-references.md)
 - [A range hid its size, and a sublist stayed valid](bugs/range-size-and-stale-sublist.md)
+- [A read-only token deleted a subscription](bugs/read-only-token-deletes-subscription.md)
 - [A rebooted node forms no majority while another is down](bugs/clean-restart-beside-a-dead-node.md)
 - [A rebooted replica never votes again](bugs/recovery-round-keeps-stale-replies.md)
 - [A rebuild under writes exhausts its leader's heap, or never ends](bugs/rebuild-exhausts-leader-heap.md)
 - [A record of an unassigned collection was rejected as shared](bugs/unassigned-collection-in-record-rejected.md)
 - [A record with an empty `EnumSet` could not be read](bugs/empty-enum-set-unreadable.md)
+- [A record's constructor changed stored values at each read](bugs/record-constructor-changes-stored-value.md)
 - [A record's constructor was applied twice to a client's argument](bugs/record-constructor-applied-twice.md)
 - [A recovered shard runs an earlier version of the application](bugs/recovered-shard-runs-old-version.md)
+- [A recovery made a revoked token valid again](bugs/recovery-revives-revoked-token.md)
 - [A recovery of the metadata group drained healthy nodes](bugs/metadata-recovery-drains-nodes.md)
+- [A recursive deletion deleted a member that had been removed](bugs/recursive-deletion-deletes-removed-member.md)
+- [A recursive deletion of 10,000 remote members missed its deadline](bugs/recursive-deletion-fetches-one-member-a-run.md)
+- [A refusal named a version of a message that never existed](bugs/upgrade-refuses-removed-field-with-false-reason.md)
+- [A refused restore had added shards](bugs/refused-restore-adds-shards.md)
 - [A refused start of an old copy makes the current directory look old](bugs/old-copy-discredits-current-directory.md)
 - [A relayed client had no limit on unread replies](bugs/relayed-client-backlog.md)
+- [A removed constant in a sorted key stopped the export](bugs/export-fails-for-removed-sorted-key.md)
 - [A repeated `cluster start` succeeded although no node served](bugs/repeated-start-ignores-running-nodes.md)
-- [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
 - [A repeated `restore` reloads only a shard that was recovered empty](bugs/repeated-restore-reloads-one-shard.md)
+- [A repeated call mismatched its own idempotency key](bugs/same-call-mismatches-its-key.md)
+- [A repeated key with equal arguments is a mismatch](bugs/equal-arguments-are-key-mismatch.md)
 - [A repetition in the last seconds of its key is looked up as refused](bugs/late-repetition-is-called-refused.md)
 - [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
 - [A replacement with fewer loops blocks shards](bugs/replacement-with-fewer-loops.md)
 - [A request that is still prepared is looked up as expired](bugs/prepared-request-is-called-expired.md)
+- [A restore exhausted the heap of a follower](bugs/restore-exhausts-a-follower.md)
+- [A restore made `client.token` valid after a change of credentials](bugs/restore-revives-client-token.md)
+- [A restore made revoked tokens valid again](bugs/restore-revives-revoked-token.md)
+- [A result without its comparator missed keys silently](bugs/result-without-comparator-misses-keys.md)
+- [A resumed `migrate --again` called every context twice](bugs/resumed-migration-runs-twice.md)
+- [A resumed catalog update omitted enrollments, and a removed row went unnoticed](bugs/catalog-update-omits-enrollments.md)
+- [A returned array could not be sent back](bugs/returned-array-cannot-be-an-argument.md)
+- [A revoked `client.token` read the metrics](bugs/revoked-client-token-reads-metrics.md)
 - [A rolling restart on a saturated machine](bugs/rolling-restart-under-saturation.md)
 - [A rotation in place was rejected for a cycle that never existed](bugs/false-cycle-in-an-early-flush.md)
+- [A search found instances of a restricted subclass](bugs/search-finds-restricted-subclass.md)
 - [A second `credentials create` drops hosts and replaces keys](bugs/credentials-rerun-drops-hosts.md)
 - [A second `recover` lowers the term](bugs/second-recovery-lowers-the-term.md)
+- [A section id with `/`, `;` or `%` broke its buttons](bugs/section-id-breaks-its-button.md)
+- [A sequenced result without its comparator missed keys silently](bugs/sequenced-result-without-comparator-misses-keys.md)
+- [A service that subscribes could not start while the cluster was down](bugs/subscriber-prevents-start.md)
 - [A shard that had recovered was refused as unreachable, without a query](bugs/recovered-shard-is-refused-without-a-query.md)
 - [A shard with a reachable leader was said to have no majority](bugs/slow-shard-is-said-to-lack-a-majority.md)
 - [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
 - [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
 - [A sorted set of contexts loses elements on its way to a Java client](bugs/sorted-contexts-in-result-lose-elements.md)
+- [A stalled backup ended a majority](bugs/paused-backup-exhausts-the-heap.md)
 - [A static constant of a JDK value class lost its identity](bugs/library-constant-loses-identity.md)
 - [A static constant was null](bugs/static-constant-is-null.md)
 - [A stopped cluster did not start again after a copy of it had run](bugs/copy-invalidates-original.md)
-- [A stored array lost its class](bugs/array-loses-its-class.md)
+- [A stored `Range.atLeast` gained an upper bound](bugs/library-singleton-is-stored-as-copy.md)
 - [A stored `Ref` key took the class of a static constant](bugs/ref-key-takes-class-of-constant.md)
+- [A stored array lost its class](bugs/array-loses-its-class.md)
 - [A stored term superseded a replica that was only unreadable](bugs/term-supersedes-unreadable-state.md)
 - [A stricter record constructor made stored values unreadable](bugs/stricter-record-rejects-old-values.md)
 - [A student who had waited since 0.1.0 could not enroll in the offered seat](bugs/upgraded-waitlist-cannot-take-offer.md)
+- [A subscriber on a slow link stopped for good](bugs/slow-subscriber-stops.md)
+- [A subscription that was created during its deletion existed on some partitions](bugs/creation-during-deletion-is-partial.md)
 - [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
 - [A suspected leak for each fault or deployment was not reproduced](bugs/heap-growth-under-faults.md)
 - [A test harness gave a node only 10 s to start](bugs/test-harness-times-a-start.md)
 - [A test took a client's periodic probes for a wait](bugs/gateway-test-counts-periodic-probes.md)
 - [A timer for an unused id vanishes if it was scheduled during an outage](bugs/timer-for-an-unused-id-vanishes.md)
 - [A timer waited for an unrelated shard](bugs/timer-on-an-unrelated-shard.md)
+- [A timer without a delay became a dead letter when its target was deleted](bugs/zero-delay-timer-outlives-its-target.md)
+- [A token could not be revoked during an outage](bugs/revocation-needs-every-shard.md)
 - [A torn first frame made a log segment foreign for good](bugs/torn-header-makes-a-segment-foreign.md)
 - [A torn frame blocks every start](bugs/torn-frame-blocks-start.md)
 - [A truncated jar was deployed](bugs/truncated-jar-is-deployed.md)
 - [A typed `Ref` found a context of another class](bugs/typed-ref-finds-other-class.md)
 - [A valid follow-up became a dead letter](bugs/late-overrun-makes-a-dead-letter.md)
 - [A view of another field was unreadable after `SortedMap` became `NavigableMap`](bugs/narrowed-view-is-unreadable.md)
+- [A watch kept an exception whose fields had changed](bugs/watch-misses-exception-fields.md)
+- [A watch of a method that was deployed later never got a result](bugs/watch-of-undeployed-method.md)
+- [A watch of several shards got 41 to 82 results a second](bugs/watch-of-several-shards-not-coalesced.md)
 - [A wiped replica counts as intact after a restart](bugs/restart-hides-an-empty-replica.md)
 - [A write erased a removed component inside a stored constant](bugs/write-erases-removed-field-of-constant-part.md)
+- [Adding nodes made a refused restore impossible](bugs/growth-during-a-restore.md)
 - [After `leaveWaitlist`, an empty course was `COURSE_FULL`](bugs/declined-seat-stays-held.md)
 - [After `recover`, contexts in a dropped subtype or component stay owned](bugs/recovery-revives-contexts-in-dropped-values.md)
 - [After `recover`, members of a dropped field or class cannot be deleted](bugs/recovery-revives-dropped-edges.md)
+- [After a forced recovery, a subscription missed later messages](bugs/recovery-drops-subscriptions.md)
+- [After an upgrade, `deploy` refused a constant that holds a `Set.of`](bugs/upgrade-refuses-unchanged-constant.md)
+- [An HTTP connection ends without its response](bugs/http-connection-ends-without-response.md)
+- [An HTTP endpoint behind a relay cannot load a deployment](bugs/schema-download-at-cut-link.md)
+- [An HTTP poll of a large backlog always gave 429](bugs/http-poll-of-large-backlog.md)
+- [An HTTP rejection lacked its exception after a deployment](bugs/rejection-without-its-exception.md)
+- [An HTTP watch or search of a healthy shard needed shard 0](bugs/http-needs-shard-zero.md)
+- [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
+- [An added constant field became 0 when it lost `final`](bugs/added-constant-field-becomes-zero.md)
 - [An answer to an earlier process made every shard lag for ever](bugs/answer-to-an-earlier-process-stalls-a-shard.md)
+- [An appended constant of a sorted key could not be rolled back](bugs/appended-enum-constant-blocks-rollback.md)
 - [An application with `case null` no longer loaded](bugs/null-case-fails-verification.md)
+- [An application's log lines displaced audit lines](bugs/application-lines-displace-audit-lines.md)
+- [An array of records could not be published](bugs/array-of-records-cannot-be-published.md)
 - [An edge that was removed in place closed a cycle](bugs/false-cycle-after-removal-in-place.md)
 - [An element of a tracked collection was not `==` to itself](bugs/element-is-not-identical-to-itself.md)
 - [An element was lost from a list that had just been assigned](bugs/add-to-assigned-list-lost.md)
@@ -438,105 +532,109 @@ A later design replaced the fix, or a part of it.
 - [An event of one second starved beside five writes a second](bugs/long-run-starves-beside-writes.md)
 - [An event was refused as too large from a stale cache](bugs/size-refusal-from-a-stale-cache.md)
 - [An event was refused for a limit that it exceeded only on stale state](bugs/limit-refusal-from-stale-state.md)
+- [An event's time preceded one that it read from a standing copy](bugs/standing-copy-shows-later-time.md)
 - [An exception after a run stopped each next leader](bugs/runtime-exception-stops-each-leader.md)
 - [An exception of the JDK loses its class](bugs/jdk-exception-loses-class.md)
+- [An exception with a context in a field of an interface lost its class](bugs/context-field-costs-exception-its-class.md)
 - [An export during writes held a state that never existed](bugs/export-is-not-one-state.md)
 - [An export failed although nothing was written](bugs/export-fails-without-writers.md)
-- [An HTTP connection ends without its response](bugs/http-connection-ends-without-response.md)
-- [An HTTP endpoint behind a relay cannot load a deployment](bugs/schema-download-at-cut-link.md)
-- [An HTTP rejection lacked its exception after a deployment](bugs/rejection-without-its-exception.md)
 - [An idle node ran out of memory](bugs/census-of-idle-node-exhausts-heap.md)
+- [An ignored `getPaid()` dropped the member `isPaid`](bugs/ignored-alias-drops-boolean-member.md)
+- [An ignored accessor dropped ordinary members](bugs/ignored-accessor-drops-members.md)
 - [An immediate retry runs twice after its client was paused](bugs/retry-after-client-pause-runs-twice.md)
 - [An immutable list was rejected as shared](bugs/immutable-list-rejected-as-shared.md)
 - [An import into a full cluster neither ended nor reported anything](bugs/import-into-a-full-cluster.md)
 - [An import kept the limits of contexts that existed before it](bugs/import-keeps-existing-limits.md)
 - [An import that 0.1.0 left in its first phase could not resume](bugs/import-of-the-first-release-cannot-resume.md)
-- [An `Instant` in two fields, a constant `Optional` and a string literal lost their identity](bugs/shared-scalar-loses-identity.md)
+- [An index keeps the contexts of a class that became abstract](bugs/index-keeps-dropped-contexts.md)
+- [An index that an earlier release ignored counts as complete](bugs/index-of-upgraded-cluster-is-empty.md)
+- [An instance of a dropped class stayed for good](bugs/dropped-instance-is-never-deleted.md)
+- [An instance of a dropped class stayed if an old node released it](bugs/old-node-leaves-dropped-instance.md)
 - [An older client read a renumbered constant as another one](bugs/older-client-reads-another-constant.md)
 - [An older client was rejected after a record gained a component](bugs/uncopyable-argument-of-an-older-client-is-rejected.md)
 - [An overload of keyed calls ends unknown](bugs/keyed-overload-ends-unknown.md)
 - [An overload of long events gave `unknown`, and blamed a step limit](bugs/worker-threads-starve-the-loops.md)
 - [An overload that fed itself](bugs/overload-that-fed-itself.md)
 - [An unassigned collection field was `instanceof Iterable`](bugs/unassigned-field-is-iterable.md)
+- [An untracked hash map lost its insertion order](bugs/untracked-hash-map-loses-insertion-order.md)
+- [An upgrade changed the records whose constructor supplied added components](bugs/upgrade-changes-record-defaults.md)
+- [Any token read a stored outcome](bugs/stored-outcome-ignores-token.md)
 - [Assigning an unassigned collection stored null](bugs/copied-unassigned-collection-is-null.md)
 - [Backup and restore fail on a slow link](bugs/commands-on-slow-link.md)
 - [Bulk writes starved an unrelated event that read the time](bugs/bulk-writes-advance-unrelated-times.md)
 - [Bytecode of the Eclipse compiler was refused](bugs/discarded-new-expression-is-invalid-bytecode.md)
 - [Cancelled timers delayed the other overdue timers by minutes](bugs/cancelled-timers-stall-others.md)
-- [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
-- [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
 - [Changing a constant changed the values that were stored from it](bugs/changed-constant-changes-stored-values.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
-- [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
-- [`cluster start` founded a second cluster after a drain](bugs/drained-founders-found-second-cluster.md)
-- [`cluster start` kills the nodes that `recover` needs](bugs/cluster-start-kills-nodes-before-recovery.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
+- [Connections without a token displaced those of clients](bugs/anonymous-connections-displace-clients.md)
 - [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
 - [Contexts that became equal made a stored hash set unreadable](bugs/equal-contexts-make-a-hash-set-unreadable.md)
 - [Corrections and fetches above the size of a message](bugs/oversized-corrections-and-fetches.md)
 - [Ctrl-C did not end `cluster restart`](bugs/interrupted-restart-continues.md)
-- [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
-- [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
+- [Damage found at startup raised no alert](bugs/damage-at-startup-raises-no-alert.md)
 - [Delayed heartbeats set a restarted node's time back](bugs/first-clock-reading-at-any-delay.md)
 - [Deletions that scanned past the limit of an event](bugs/deletions-that-scanned-past-the-limit.md)
-- [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
-- [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
-- [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
-- [`deploy` missed the keys of a set that was declared as `Object`](bugs/keys-of-set-declared-as-object.md)
 - [Disks smaller than the log limit stop a cluster that stores 100 KB](bugs/small-disk-stops-the-cluster.md)
-- [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
 - [Drained nodes become active after a recovery of the metadata group](bugs/drained-nodes-rejoin-after-recovery.md)
-- [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
-- [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
+- [Each shard retained its last plan](bugs/cursors-retain-large-plans.md)
 - [Empty replicas revive an old membership](bugs/empty-replicas-revive-old-membership.md)
 - [Equal values had different hash codes](bugs/unstable-hash-codes.md)
 - [Events read an outdated copy after `recover`](bugs/stale-copies-after-recovery.md)
 - [Events that waited for a shard that they did not need](bugs/events-that-waited-for-unneeded-shards.md)
 - [Exclusive events at a stale or unavailable dominator](bugs/exclusive-events-at-a-stale-dominator.md)
-- [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
 - [Follow-ups of one event to one target run against the order of their due times](bugs/follow-ups-out-of-due-order.md)
 - [Follow-ups that never ended far from their targets](bugs/follow-ups-far-from-their-targets.md)
+- [Follow-ups that waited for space stopped every timer](bugs/waiting-follow-ups-stop-all-timers.md)
+- [Gathered contexts of one class name in 256 never returned](bugs/displacements-above-the-last-key.md)
 - [General-purpose libraries do not load](bugs/bundled-libraries-are-refused.md)
 - [Grants that no leader could recover](bugs/grants-that-cannot-be-recovered.md)
 - [HTTP answers late under faults, or on a joining node](bugs/http-answers-late-or-undocumented.md)
 - [HTTP rejected an object whose computed set equalled the input](bugs/http-rejects-equal-computed-set.md)
+- [HTTP requests of several rounds were late, or failed without a fault](bugs/http-rounds-have-no-common-deadline.md)
 - [HTTP results are ambiguous, or are refused as arguments](bugs/http-result-names-ambiguous.md)
 - [HTTP turns -0.0 into 0.0](bugs/http-negative-zero.md)
 - [Idle connections lock out HTTP and exhaust descriptors](bugs/idle-connections-exhaust-descriptors.md)
 - [In a full course, a `swap` took the seat of a waiting student](bugs/swap-overtakes-waitlist.md)
-- [`joinWaitlist` slowed with the length of the queue while the quota was exhausted](bugs/waitlist-offers-and-revokes-every-seat.md)
+- [Indexes and copies of the application ignored the storage limit](bugs/tables-exempt-from-the-storage-limit.md)
 - [Keyed HTTP requests are `unknown` while a deployment removes their method](bugs/removed-method-makes-keyed-requests-unknown.md)
+- [Kotlin's `emptyList()` was a `MutableList`](bugs/kotlin-empty-list-is-mutable.md)
+- [Kotlin's captured variables and delegates were lost](bugs/kotlin-synthetic-fields-are-lost.md)
 - [Large contexts that share a member exhausted the heap of several nodes](bugs/large-owners-exhaust-heap.md)
 - [Long follow-ups that wait for a silent shard block the others](bugs/stalled-long-follow-ups-block-others.md)
-- [`move context` of a large, busy context missed its deadline](bugs/busy-context-does-not-move.md)
+- [Look-ups with a million matches depose leaders](bugs/index-look-up-with-many-matches-stalls-cluster.md)
+- [Loops on assumed entries were refused](bugs/loops-on-assumed-entries.md)
+- [Moving `@Id` to a stored field replaced its values](bugs/moved-id-annotation-replaces-field.md)
+- [Moving a field to an abstract superclass needed a confirmation](bugs/field-moved-to-abstract-class-is-refused.md)
 - [Nested collections and keys lost their rules](bugs/nested-collections-lose-their-rules.md)
 - [New local nodes got the directories of live ones](bugs/local-node-ids-reused.md)
 - [No backup of a recovered cluster could be restored](bugs/backup-after-recovery-cannot-be-restored.md)
-- [`==` of a stored list was silently false before any call of `equals`](bugs/unrelated-equals-exempts-a-comparison.md)
 - [One cut link refuses half of the events](bugs/cut-link-refuses-events.md)
 - [One field that could not be returned zeroed every field of an exception](bugs/one-field-zeroes-an-exception.md)
+- [One index look-up limits a report to 500,000 units](bugs/report-with-index-look-up-is-refused.md)
 - [One insertion blocks the loop of a large shard](bugs/rehash-blocks-the-loop.md)
 - [One large event deposed its leader](bugs/large-commit-deposes-its-leader.md)
 - [One long read gets writes of an unrelated context refused](bugs/long-read-gets-unrelated-writes-refused.md)
+- [One message to 500 subscriptions ended two of three empty nodes](bugs/one-message-to-many-subscriptions.md)
 - [One stack overflow made later events fail](bugs/stack-overflow-poisons-later-events.md)
+- [One stored value made `export` write no file](bugs/export-fails-for-stored-value.md)
 - [Other clients' CPU load turned a follow-up into a dead letter](bugs/cpu-load-makes-a-dead-letter.md)
+- [Outcomes rested on a cached header that the run did not claim](bugs/unclaimed-cached-header.md)
 - [Pipelined HTTPS requests get no answer](bugs/pipelined-https-requests-get-no-answer.md)
 - [Polling a deque in a loop over it skipped elements](bugs/deque-iteration-ends-early.md)
 - [Reading a sorted set dropped a member](bugs/read-drops-sorted-member.md)
+- [Reading an indexed final number throws `ClassCastException`](bugs/indexed-final-number-throws-class-cast.md)
 - [Reads that exhausted the heap](bugs/uncounted-reads.md)
 - [Records that hold plain objects all collided](bugs/records-of-plain-objects-collide.md)
-- [`recover` empties a shard whose survivor pauses](bugs/recover-prefers-empty-replica.md)
-- [`recover` empties the other replicas before the survivor leads](bugs/recover-empties-replicas-too-early.md)
-- [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
-- [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
-- [`recover` omits a participant that lost an event together with its coordinator](bugs/participant-that-loses-an-event-with-its-coordinator.md)
 - [Recovering the metadata group deletes a healthy shard](bugs/metadata-recovery-deletes-shard.md)
-- [`removeAll` of a tracked sorted set threw for a list with null](bugs/sorted-remove-all-with-null.md)
-- [`removeIf` of a tracked `LinkedList` removed elements that Java keeps](bugs/linked-list-remove-if-reads-list.md)
+- [Removing `Comparable` made stored sets unreadable](bugs/removed-comparable-breaks-stored-set.md)
 - [Removing a field broke a stored view of it](bugs/removed-field-breaks-its-view.md)
+- [Renaming an indexed field breaks a running client](bugs/renamed-indexed-field-breaks-older-client.md)
+- [Replacing a field in two steps zeroed a timer's argument](bugs/replaced-field-zeroes-timer.md)
 - [Requests and exports saw half a catalog, and a resumed import undid them](bugs/import-is-not-isolated.md)
-- [`restore` and `recover` each demand the other](bugs/restore-and-recover-block-each-other.md)
 - [Results that are kept for idempotency keys stop nodes](bugs/retained-results-stop-nodes.md)
+- [Retries waited for the common pool](bugs/retries-wait-for-common-pool.md)
+- [Reversing a chain of 1,000 contexts was always refused](bugs/chain-reversal-is-quadratic.md)
 - [Scalar keys, strings and boxes did not keep their identity](bugs/scalar-key-loses-identity.md)
 - [Slow HTTP readers block or stop a node](bugs/slow-http-readers-stop-a-node.md)
 - [Snapshots dropped the deletion times, and a restore hung its nodes](bugs/system-keys-above-every-scan.md)
@@ -546,30 +644,82 @@ A later design replaced the fix, or a part of it.
 - [Standing copies that never expired](bugs/standing-copies-that-never-expired.md)
 - [Starved nodes depose leaders and leave outcomes unknown](bugs/starved-nodes-depose-leaders.md)
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
-- [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)
-- [`--survivor` cannot choose among equally recent replicas](bugs/survivor-among-equal-replicas.md)
+- [Successive contexts with one id had the same incarnation](bugs/equal-incarnations.md)
 - [Suspended timers drained at one a second](bugs/suspended-timers-stop-draining.md)
 - [Tens of thousands of owners of one member starved the nodes](bugs/redundant-dominator-refreshes.md)
 - [Tests that name a placement no longer compiled](bugs/placement-policy-moved-without-an-upgrade-step.md)
+- [The HTTP endpoint at a cut link refuses the other end's shards](bugs/endpoint-at-cut-link.md)
+- [The JVM's warnings broke `status --json`](bugs/jvm-warnings-in-json-output.md)
+- [The Kubernetes rollout could take a shard's majority](bugs/kubernetes-rollout-takes-a-majority.md)
 - [The balancer undid a move before it took effect](bugs/balancer-undoes-move-too-early.md)
 - [The boot marker on a disk, or in full shared memory](bugs/boot-marker-storage.md)
+- [The build of an index fills the storage](bugs/index-build-fills-storage.md)
 - [The check of the promises exempts promised behaviour, and has no partitions](bugs/check-exempts-promises.md)
 - [The client fails to start in Spring Boot 3.5](bugs/client-fails-with-older-netty.md)
+- [The commit history filled the storage of a cluster without data](bugs/commit-history-fills-storage.md)
 - [The days `MTWTF` were imported without Thursday](bugs/repeated-day-letter-drops-a-day.md)
+- [The first node of a grown cluster led alone from an old disk](bugs/sole-founder-leads-alone.md)
 - [The first use of a currency stalled every event](bugs/first-currency-stalls-all-events.md)
 - [The forced recovery of a proposal supersedes its successor](bugs/forced-proposal-supersedes-its-successor.md)
 - [The founder of a grown local cluster served alone from an old disk](bugs/grown-local-cluster-splits.md)
+- [The health indicator ignored Spring Boot's default switch](bugs/health-indicator-ignores-default-switch.md)
 - [The holder of a reserved seat was rejected with `COURSE_FULL`](bugs/newer-offer-takes-held-seat.md)
-- [The HTTP endpoint at a cut link refuses the other end's shards](bugs/endpoint-at-cut-link.md)
-- [The JVM's warnings broke `status --json`](bugs/jvm-warnings-in-json-output.md)
 - [The load generator's dry run sent no event](bugs/dry-run-sends-no-event.md)
+- [The look-up of a call that was made before the first connection hung, or expired at once](bugs/look-up-of-unconnected-call.md)
 - [The look-up of an unsent keyed request stays unknown](bugs/unsent-keyed-request-stays-unknown.md)
 - [The manual omitted a case in which `deploy` asks for confirmation](bugs/confirmation-for-constants-in-results-is-undocumented.md)
+- [The repair of an index lists a duplicate twice](bugs/index-repair-lists-duplicate-twice.md)
 - [The runtime called methods of a `HashMap` subclass](bugs/runtime-calls-hash-map-subclass.md)
+- [The site hung with six tabs](bugs/site-hangs-with-six-tabs.md)
+- [The site showed Spring's default error page](bugs/site-shows-whitelabel-error-page.md)
+- [The site showed a reserved seat as free](bugs/reserved-seat-is-shown-as-free.md)
+- [The site was wider than a phone](bugs/site-overflows-a-phone.md)
 - [The status page stays green while its node is paused](bugs/status-page-stays-green.md)
+- [The systemd unit did not wait for a synchronized clock](bugs/systemd-does-not-wait-for-the-clock.md)
+- [The test kit rejected a library's value that a node stored](bugs/test-kit-misses-library-subtypes.md)
 - [The time went back after an assignment of an equal value](bugs/time-goes-back-after-equal-assignment.md)
+- [The watches of a failed shard delayed all others](bugs/watches-share-one-queue.md)
 - [Three limits differ from the manual](bugs/limits-differ-from-the-manual.md)
+- [Timers of deleted contexts filled the storage](bugs/timers-of-deleted-contexts-fill-storage.md)
 - [Timers with negative delays ran in the order sent](bugs/negative-delays-ignore-due-order.md)
+- [Twenty reads a second of a remote map ended a node](bugs/large-fetch-answers-exhaust-the-heap.md)
+- [Two first subscriptions divided a topic's retained messages](bugs/first-subscriptions-divide-retained-messages.md)
+- [Two founders of five replicas led alone from old disks](bugs/two-founders-of-five-lead-alone.md)
+- [Two old disks of five lost acknowledged writes](bugs/old-disks-vouch-for-each-other.md)
 - [Two overlapping deployments never end](bugs/overlapping-deployments-never-end.md)
+- [Two refusals gave advice that failed in Kotlin](bugs/advice-cannot-be-followed-in-kotlin.md)
+- [Two subscribers worked on one partition after an outage](bugs/subscribers-share-a-partition.md)
 - [Two versions of a record's constructor both deduct a discount](bugs/two-idempotent-constructors-both-apply.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)
+- [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
+- [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
+- [`--reuse-stored` accepted a field whose stored subtype was gone](bugs/reused-field-lacks-subtype.md)
+- [`--survivor` cannot choose among equally recent replicas](bugs/survivor-among-equal-replicas.md)
+- [`==` of a stored list was silently false before any call of `equals`](bugs/unrelated-equals-exempts-a-comparison.md)
+- [`@JsonIgnore` hid the wrong field, or none](bugs/jackson-ignore-by-name.md)
+- [`change-address` hung on a node with several loops](bugs/change-address-hangs-with-several-loops.md)
+- [`change-address` refuses the address of a drained node](bugs/change-address-to-a-former-member.md)
+- [`cluster grow` during `cluster restart` lost a node](bugs/launcher-commands-race.md)
+- [`cluster start` founded a second cluster after a drain](bugs/drained-founders-found-second-cluster.md)
+- [`cluster start` kills the nodes that `recover` needs](bugs/cluster-start-kills-nodes-before-recovery.md)
+- [`dead-letters discard -1` stops nodes](bugs/command-for-shard-minus-one.md)
+- [`dead-letters retry` reports a failure after it succeeded](bugs/dead-letter-retry-across-leaders.md)
+- [`deploy --drop` never finishes for large values](bugs/drop-of-large-values.md)
+- [`deploy --drop` of a unit with many contexts never finishes](bugs/drop-of-many-members-in-one-unit.md)
+- [`deploy` does not check a timer from before the upgrade](bugs/timer-from-before-the-upgrade.md)
+- [`deploy` missed the keys of a set that was declared as `Object`](bugs/keys-of-set-declared-as-object.md)
+- [`drain` times out without a cause](bugs/drain-timeout-names-no-cause.md)
+- [`export` overwrote the catalog](bugs/export-overwrites-catalog.md)
+- [`joinWaitlist` slowed with the length of the queue while the quota was exhausted](bugs/waitlist-offers-and-revokes-every-seat.md)
+- [`move context` of a large, busy context missed its deadline](bugs/busy-context-does-not-move.md)
+- [`recover` empties a shard whose survivor pauses](bugs/recover-prefers-empty-replica.md)
+- [`recover` empties the other replicas before the survivor leads](bugs/recover-empties-replicas-too-early.md)
+- [`recover` keeps half of an event](bugs/recovery-from-fuzzy-snapshot.md)
+- [`recover` leaves a wrong index](bugs/recovery-leaves-wrong-index.md)
+- [`recover` leaves the directory inconsistent](bugs/directory-after-recovery.md)
+- [`recover` left a wrong index before the finalization](bugs/recovery-before-finalization-leaves-wrong-index.md)
+- [`recover` omits a participant that lost an event together with its coordinator](bugs/participant-that-loses-an-event-with-its-coordinator.md)
+- [`removeAll` of a tracked sorted set threw for a list with null](bugs/sorted-remove-all-with-null.md)
+- [`removeIf` of a tracked `LinkedList` removed elements that Java keeps](bugs/linked-list-remove-if-reads-list.md)
+- [`restore` and `recover` each demand the other](bugs/restore-and-recover-block-each-other.md)
+- [`super.toString()` and `super.hashCode()` differed from the inherited methods](bugs/inherited-to-string-and-hash-code.md)

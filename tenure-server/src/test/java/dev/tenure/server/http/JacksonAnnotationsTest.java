@@ -324,10 +324,14 @@ class JacksonAnnotationsTest {
 
   @Test
   void ignoredAliasOfABooleanPropertyHidesNothing() {
-    assertThat(JacksonAnnotations.getMembers(Invoice.class).inputNames()).containsOnlyKeys("isPaid");
-    assertThat(JacksonAnnotations.getMembers(Invoice.class).outputNames()).containsOnlyKeys("isPaid");
-    assertThat(JacksonAnnotations.getMembers(Contract.class).inputNames()).containsOnlyKeys("isActive");
-    assertThat(JacksonAnnotations.getMembers(Contract.class).outputNames()).containsOnlyKeys("isActive");
+    assertThat(JacksonAnnotations.getMembers(Invoice.class).inputNames())
+        .containsOnlyKeys("isPaid");
+    assertThat(JacksonAnnotations.getMembers(Invoice.class).outputNames())
+        .containsOnlyKeys("isPaid");
+    assertThat(JacksonAnnotations.getMembers(Contract.class).inputNames())
+        .containsOnlyKeys("isActive");
+    assertThat(JacksonAnnotations.getMembers(Contract.class).outputNames())
+        .containsOnlyKeys("isActive");
   }
 
   @Test

@@ -2,8 +2,10 @@ package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +57,53 @@ class ExactReadsTest {
     second.deploy(cluster, "Transfer.time");
 
     assertThat((String) second.call(cluster, "describeTransfer")).endsWith("time=null]");
+  }
+
+  @Test
+  @ExpectedFailure(message = "currency=null")
+  void addedValidationErasesNoSuppliedComponent() {
+    String constructor = "public Transfer { if (currency == null) { currency = \"EUR\"; } %s }";
+    CompiledVersion first = compileVersion(LEDGER.formatted("", ""), "");
+    CompiledVersion second =
+        compileVersion(LEDGER.formatted(", String currency", constructor.formatted("")), "");
+    String validation = "if (fee < 1) { throw new IllegalArgumentException(); }";
+    CompiledVersion third =
+        compileVersion(
+            LEDGER.formatted(", String currency", constructor.formatted(validation)), "");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, ADD_CALL);
+    second.deploy(cluster);
+
+    third.deploy(cluster);
+
+    assertThat((String) third.call(cluster, "describeTransfer")).endsWith("currency=EUR]");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the quantity of the timer")
+  void removedDefaultChangesNoPendingTimer() {
+    String members =
+        """
+        public record Refund(int cents%s) { %s }
+        int quantity = -1;
+        public void scheduleRefund(Refund refund) { Tenure.scheduleEvent(java.time.Duration.ofMinutes(1), Tenure.getRef(this), Account::applyRefund, refund); }
+        public void applyRefund(Refund refund) { quantity = %s; }
+        public int getQuantity() { return quantity; }
+        """;
+    String constructor = "public Refund { if (quantity == 0) { quantity = 1; } }";
+    CompiledVersion first = compileVersion(members.formatted("", "", "1"), "");
+    CompiledVersion second =
+        compileVersion(members.formatted(", int quantity", constructor, "refund.quantity()"), "");
+    CompiledVersion third =
+        compileVersion(members.formatted(", int quantity", "", "refund.quantity()"), "");
+    SimulatedCluster cluster = first.startCluster(1);
+    first.call(cluster, "scheduleRefund, new Account.Refund(500)");
+    second.deploy(cluster);
+
+    third.deploy(cluster);
+
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(third.call(cluster, "getQuantity")).as("the quantity of the timer").isEqualTo(1);
   }
 
   @ParameterizedTest
