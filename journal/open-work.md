@@ -1,12 +1,63 @@
 # Open work
 
-[Performance](../docs/performance.md) and [separate machines](../docs/separate-machines.md) have the figures of 7a4e75a7, with their method. Three changes of the product are later: a timer's minimum time (5100436a), a refusal to add shards without an active node, and the restored [backoff of gates](gates-in-a-failover.md).
-Stored format and cluster version 8 have landed, with a fixture. The next change of a format is 9, and must be [gated on the active version](rolling-upgrades.md).
-No lost data or wrong answer is known. The README lists the open bugs.
+The bug round that began at 3c12e536 writes [version 9](version-9.md). Every further format of the round belongs to it, is gated on it or ignored by version 8, and needs a fixture beside `format-9`.
+The README lists the open bugs. Issues 43 to 48 are all open.
 
+## Scripts
+
+108 of the round's 115 regression scripts are right, one of them ported as its README says. They ran on a busy machine, on 9e0377a9, 2062d5e3 and c5bda908, and their controls mostly when each fix landed. Still wrong:
+
+| kind | scripts |
+| --- | --- |
+| A failed shard blocks others | `events-for-failed-shard-*`, `failed-coordinator-keeps-*`, `reads-of-failed-shard-*`, `staged-plan-blocks-*` |
+| The deadline | `new-http-connections-wait-past-deadline` |
+| Storage | `refused-keyed-calls-fill-storage` |
+| Operating | `old-client-with-admin-token-is-refused` |
+
+`concurrent-reads-of-remote-maps-*` was wrong in 4 of 7 earlier runs, with `unknown` reads at a load average over 45. The older directories of scripts were not run as a whole.
+
+## Lost data and wrong answers (issue 43)
+
+Every script of these kinds is right. Three independent testers made 20 new finds at 3c12e536, and five more made 26 in and around the fixes. These remain, worst first:
+
+1. [A supplied record component changes](bugs/supplied-component-changes.md) in four ways. Two repairs of this rule added analysis and each left gaps; try storing the default once instead.
+2. [A forced recovery loses moved or merged data](bugs/recovery-loses-transferred-data.md). Decide it together with the cost of counter shares.
+3. Beside a node of version 8, `recover` leaves indexes wrong, and a rollback during a moved migration repeats calls.
+4. The other rows under "Data and answers" and "Security" in the README. Several have no test.
+
+- No tester has tried a696c727 (Kotlin constants, arrays), c97d3d3c (two founders), the adoption of a subscription's id, or the last repair of `IgnoredFields`.
+- Not seen to fail without their fix: `AccessAnalysisTest`, `RevocationTest`, `HttpCapacityTest`, `InternalRoutesTest`. The bounds for watches, polls, prepared writes, spooling and installations have no test of their own.
+- Testers reviewed the changed tests. Looser than before: `JacksonAnnotationsTest` accepts `passwordHash` as input, `EventRoutesTest` supplies its own `@Internal` rule, and `DeploymentModel` exempts changed defaults. Not reviewed: `KotlinClassesTest` in a696c727, and `InPlaceReadTest`.
+- [The model](model-of-changing-classes.md) finds all five kinds when their fixes are reverted. It passed 20,000 fresh seeds at 6124eb87, and 800 after 18dc091c changed its rule for defaults. It omits added shards, partly lost events and enum changes.
+- 4,800 fresh simulator seeds of eight workloads ran on c5bda908. `quotas` 41000325 exceeds the checker's search limit, and passes with a higher one in a scratch copy.
+- Leads: a converting JSON setter changes or rejects values that 3c12e536 took unchanged (`[3,3,1]` through a `Set`, `10` through a `double`). Outcomes that 3c12e536 stored have no roles. A backup of version 9 restores into an unfinalized cluster.
+  A recovery from a deposed leader's uncommitted entries may revive refused events. `SubscriptionRepair` keeps the old record of a subscription that was created again.
+
+## Limits (issue 44)
+
+[Every buffer has a bound](memory-bounds.md), and `MixedLoadIT` runs the mix. Open: the refused keys; [a burst on a small disk](bugs/burst-fills-a-small-disk.md); [indexed assignments at the limit](bugs/indexed-assignments-refused-at-the-limit.md), which is a regression;
+leader changes under huge index look-ups; `found` with an oversized application; K10, K43 and K44; and the run of 30 minutes. Dead letters can be discarded only singly.
+
+## The deadline and outages (issue 46)
+
+Watches and HTTP polls are done. Exclusive admission, unlogged grants, staged plans, standing copies, new HTTP connections and the pause under `administration` are untouched.
+Creating a subscription takes several rounds of up to 8 s each in Java.
+
+## Other promises (issue 47)
+
+Done: the valid programs, rows 1 to 7 of the site, the refused restore, the Kubernetes rollout (not run) and the alert for damage. Open: the old client with `admin.token`, the smaller faults of the site and the status page, the loosened tests, and the contradictions between the documents.
+The promise that four of five resume unaided after a power loss is [withdrawn](bugs/old-disks-vouch-for-each-other.md).
+
+## Speed (issue 45)
+
+Not begun. [No cost of the fixes shows in the main job](cost-of-the-bug-fixes.md); their cost under contention and with keys is not known.
 Two tables show where the time goes, [on one machine](where-the-time-goes-on-one-machine.md) and [on forty](where-the-time-goes.md). Redo them after each big change.
+[Performance](../docs/performance.md) and [separate machines](../docs/separate-machines.md) have the figures of 7a4e75a7.
 
-## Contention (issue 32)
+Single runs of 3c12e536 add to them: a pause under `administration` refused 95 and 1,661, and `batch_jobs` 47. Three nodes sustained 100,000/s. 200 nodes at 10,000/s had a p99 of 84 ms.
+The rest of this page is the state at that commit.
+
+### Contention (issue 32)
 
 All five steps are on by default, and most targets of latency are missed. These figures are single, short runs.
 
@@ -24,7 +75,7 @@ All five steps are on by default, and most targets of latency are missed. These 
 
 Next: a writer that yields at a gate asks again only after it opens; wider inlining for a gathered loop, which was 13% in the simulator.
 
-## Cost (issue 33)
+### Cost (issue 33)
 
 | measure | state | target |
 | --- | --- | --- |
@@ -39,7 +90,7 @@ Next: a writer that yields at a gate asks again only after it opens; wider inlin
 
 Next: a move that takes its access first, so that it plans once; four shards for each loop, which gave 158,000/s.
 
-## Scale-out (issue 34)
+### Scale-out (issue 34)
 
 All six parts are built, and nearly every target of speed is missed.
 
@@ -58,28 +109,16 @@ All six parts are built, and nearly every target of speed is missed.
 
 Next: both commits on one cluster of ten; then spreading by size, before the load comes.
 
-## Applications (issue 35)
+### Applications (issue 35)
 
 All eight parts are built, and [an independent application](independent-application.md) used them.
 
 - Not measured at 20,000/s: an export, a publish in every event, the repaired [cost of a named token](named-tokens.md), and 10,000 streams over HTTP.
 - Boot 3.5 needs `netty.version`. The distribution's README names scripts that it lacks.
 
-## Operation (issue 36)
+### Operation (issue 36)
 
 All four parts are built. A [rolling upgrade](rolling-upgrades.md), its rollback and its finalization refused nothing at 20,000/s on 3 nodes, in one run of 36cc4423. It was not run on 40.
 The runbook's installation was tested at 300 requests/s. The container file was not built, and the dashboard not opened in Grafana.
 
 Next: `upgrade wait` should wait until the leaders have returned.
-
-## The final check and the manual (issue 37)
-
-- [The independent check](final-check.md) found one wrong answer, fixed in 5100436a. Its 30-minute run passed both checkers, but refused 7% on shared cores. It saw no spreading or counter split.
-- [135 of 164 regression scripts](regression-scripts.md) ran, on a busy machine. None showed a regression.
-- 100,000 seeds of nine workloads, each from 8000001, ran on 5100436a, and four failed. `graph` 8006332 divided by zero when shards were added while no node was active, which is fixed.
-  `quotas` 8005318, 8007029 and 8009744 exhaust the checker's 2 million search states. With a higher limit, it finds a valid order for each within 4.1 million. The limit is unchanged, so they still fail.
-- The main job passed under a pause, a kill and a partition. The 200-node run has no figure of the final code here.
-- At a load average of over 100 on 32 cores, two tests failed. `StorageLimitIT` had `unknown` outcomes, as it did in one of four runs of f4ff6fdf. The fault of `HotLeaderFaultIT` came too late, since its commands took 17 s. Neither test was changed.
-- The docs are 194 KB, from 319; the goal was about 122. Five known issues have no test that is expected to fail.
-- The chaos tool and the check share `tenure-faults`. The benchmarks keep their own launcher and faults, which work from outside on any release.
-- `ContextUnits`, `Transaction`, `Attempt`, `Event`, `ShardClient` and `ClusterRouter` are still long.
