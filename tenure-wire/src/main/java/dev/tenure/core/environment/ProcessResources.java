@@ -34,6 +34,7 @@ public final class ProcessResources {
   private final AtomicInteger replicaCount = new AtomicInteger();
   private final EventLog eventLog;
   private volatile long budgetBytes = Long.MAX_VALUE;
+  private volatile boolean isWarmingUp;
 
   /** Creates the resources of a process that logs nothing about its events. */
   public ProcessResources(int loopCount) {
@@ -51,6 +52,15 @@ public final class ProcessResources {
 
   public int getLoopCount() {
     return loopCount;
+  }
+
+  /** Returns whether the process has yet to compile the code of a leader. */
+  public boolean isWarmingUp() {
+    return isWarmingUp;
+  }
+
+  public void setWarmingUp(boolean isNowWarmingUp) {
+    isWarmingUp = isNowWarmingUp;
   }
 
   /** Returns the number of the replicas of shards on all loops. */
