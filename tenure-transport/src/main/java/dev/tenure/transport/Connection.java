@@ -71,6 +71,9 @@ final class Connection extends ChannelInboundHandlerAdapter
 
   private @Nullable FragmentWriter fragmentWriter;
 
+  /** Null until the handshake is complete. */
+  private @Nullable KeepaliveExchange keepalives;
+
   /** Creates the handler of {@code socket}. {@code destination} is null for an accepted socket. */
   Connection(ConnectionPool pool, SocketChannel socket, @Nullable RemoteProcess destination) {
     this.pool = pool;
@@ -118,7 +121,15 @@ final class Connection extends ChannelInboundHandlerAdapter
       TcpNetwork network, int remoteLoop, Carrier carrier, FrameDecoder sessionDecoder) {
     Role role = handshake.getRemoteRole();
     Peer peer = network.acceptPeer(handshake, remoteLoop);
-    return new Session(network, peer, carrier, sessionDecoder, role);
+    return new Session(
+        network, peer, carrier, sessionDecoder, role, Objects.requireNonNull(keepalives));
+  }
+
+  /** See {@link KeepaliveExchange#answerUnreadRequest}. */
+  void answerUnreadRequest() {
+    if (keepalives != null) {
+      keepalives.answerUnreadRequest();
+    }
   }
 
   /** See {@link SocketWriter#writeBytes}. */
@@ -126,6 +137,9 @@ final class Connection extends ChannelInboundHandlerAdapter
     int byteCount = frames.getSize();
     long startNs = pool.getNowNs();
     silenceDetector.recordMessageOutput();
+    if (keepalives != null) {
+      keepalives.recordMessageOutput(startNs);
+    }
     writer.writeBytes(frames, onCompletion);
     long endNs = pool.getNowNs();
     writeSlot.recordWrite(startNs, endNs, byteCount);
@@ -216,6 +230,7 @@ final class Connection extends ChannelInboundHandlerAdapter
       decoder.decodeFrames(bytes, length, this);
       if (decoder.getIncompleteFrameBytes() > 0) {
         silenceDetector.recordInput(/* isMessage= */ true);
+        answerUnreadRequest();
       }
       if (session != null && state == State.OPEN) {
         session.finishInput();
@@ -267,7 +282,11 @@ final class Connection extends ChannelInboundHandlerAdapter
     }
     silenceDetector.recordInput(/* isMessage= */ type < ACKNOWLEDGMENT_FRAME);
     switch (type) {
-      case ACKNOWLEDGMENT_FRAME -> {}
+      case ACKNOWLEDGMENT_FRAME -> {
+        if (keepalives != null) {
+          keepalives.handleAcknowledgment(payload);
+        }
+      }
       case HANDSHAKE_FRAME -> handleHandshakeFrame(payload);
       case ERROR_FRAME -> handleErrorFrame(payload);
       default -> handleMessageFrame(type, payload);
@@ -321,6 +340,12 @@ final class Connection extends ChannelInboundHandlerAdapter
     if (remoteRole == Role.NODE) {
       process = pool.getRemoteProcess(handshake.getRemoteAddress());
     }
+    keepalives =
+        new KeepaliveExchange(
+            pool,
+            process == null ? handshake.getCaller().createAddress("client") : process.getAddress(),
+            payload -> writeControlFrame(ACKNOWLEDGMENT_FRAME, payload),
+            () -> state == State.OPEN && !writer.isCongested());
     if (isMultiplexed) {
       multiplexer = new Multiplexer(pool, this);
       // Loop 0 counts every connection of a client against its limit.

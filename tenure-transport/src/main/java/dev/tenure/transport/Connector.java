@@ -161,6 +161,12 @@ final class Connector {
         .forEach(Connection::close);
   }
 
+  /** See {@link KeepaliveExchange#answerUnreadRequest}. */
+  void answerUnreadRequests() {
+    // A failed write removes its connection.
+    List.copyOf(connections).forEach(Connection::answerUnreadRequest);
+  }
+
   private void acceptSocket(SocketChannel socket) {
     Sockets.configureSocket(socket);
     SslContext tls = pool.getCredentials().getAcceptorTls();

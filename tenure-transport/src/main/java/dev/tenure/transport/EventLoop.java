@@ -1,5 +1,6 @@
 package dev.tenure.transport;
 
+import dev.tenure.core.environment.FailureDetector;
 import dev.tenure.core.environment.Scheduler;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -43,6 +44,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   private final Queue<Runnable> inputTasks = new ConcurrentLinkedQueue<>();
   private final List<Runnable> flushers = new ArrayList<>();
   private final IterationPacer pacer = new IterationPacer();
+  private final ProgressMonitor progress = new ProgressMonitor();
   private final boolean isPaced;
   private final NettyLoop nettyLoop;
   private @Nullable StallProbe stallProbe;
@@ -51,6 +53,10 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   /** When the current slice of this iteration's input ends, once it has had any. */
   private long inputSliceEndNs;
 
+  /** When this iteration's input, if it has had any, next runs {@link #longInputListener}. */
+  private long longInputNs;
+
+  private Runnable longInputListener = () -> {};
   private boolean hasInput;
   private boolean isRunningInputTasks;
   private volatile @Nullable EventLoop ioLoop;
@@ -214,9 +220,26 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     return isStopped;
   }
 
+  /** Returns whether the loop has stopped, or does not get past one task. Thread-safe. */
+  boolean isStuck() {
+    return isStopped || progress.isStuck(System.nanoTime());
+  }
+
+  /** Sets the task that runs periodically while one iteration's input keeps sockets unread. */
+  void setLongInputListener(Runnable listener) {
+    longInputListener = listener;
+  }
+
   /** Precedes each batch of input, and ends the current slice if it has lasted long enough. */
   void beginInput() {
+    progress.recordTaskStart();
     long nowNs = System.nanoTime();
+    if (!hasInput) {
+      longInputNs = nowNs + KeepaliveExchange.MIN_INTERVAL_NS;
+    } else if (nowNs - longInputNs >= 0) {
+      longInputNs = nowNs + FailureDetector.KEEPALIVE_INTERVAL_NS;
+      runGuarded(longInputListener);
+    }
     if (hasInput && nowNs - inputSliceEndNs < 0) {
       return;
     }
@@ -239,6 +262,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     if (isStopped) {
       return;
     }
+    progress.recordTaskStart();
     try {
       task.run();
     } catch (Throwable failure) {
@@ -265,6 +289,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
       runGuarded(task);
       flushOutput();
     }
+    progress.recordIdle();
   }
 
   private void flushOutput() {

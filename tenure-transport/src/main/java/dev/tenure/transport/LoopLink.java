@@ -26,6 +26,10 @@ final class LoopLink {
     return undeliveredBytes.get();
   }
 
+  boolean isDestinationStuck() {
+    return destination.getLoop().isStuck();
+  }
+
   /** Copies {@code frames} into the destination's queue. Called on the sender's loop. */
   void writeMessages(ByteWriter frames) {
     byte[] batch = frames.toByteArray();

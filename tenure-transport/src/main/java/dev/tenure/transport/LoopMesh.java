@@ -56,6 +56,7 @@ public final class LoopMesh {
       EventLoop ioLoop = sharedPool.getLoop();
       ioLoop.callAndWait(() -> {
         ioLoop.addFlusher(sharedPool::flushOutput);
+        ioLoop.setLongInputListener(sharedPool.getConnector()::answerUnreadRequests);
         return true;
       });
     }

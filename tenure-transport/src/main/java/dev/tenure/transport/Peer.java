@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.FailureDetector;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
@@ -42,6 +43,8 @@ final class Peer {
 
   private final FrameBuffer buffer = new FrameBuffer();
   private final IntConsumer onWriteCompletion = this::handleWriteCompletion;
+  private final FailureDetector failureDetector = new FailureDetector(this::requestKeepalive);
+  private boolean hasSignOfLife;
   private long backlogBytes;
   private @Nullable Session outbound;
   private @Nullable Session inbound;
@@ -82,6 +85,27 @@ final class Peer {
   boolean isReceivingFrame() {
     return (outbound != null && outbound.isReceivingFrame())
         || (inbound != null && inbound.isReceivingFrame());
+  }
+
+  void recordSignOfLife() {
+    hasSignOfLife = true;
+  }
+
+  /** See {@link Network#getSilenceNs}. */
+  long pollSilenceNs() {
+    if (outbound != null) {
+      outbound.collectKeepalive();
+    }
+    if (inbound != null) {
+      inbound.collectKeepalive();
+    }
+    if (loopLink == null
+        ? hasSignOfLife && !network.dropsKeepalives(address)
+        : !loopLink.isDestinationStuck()) {
+      failureDetector.recordSignOfLife();
+    }
+    hasSignOfLife = false;
+    return failureDetector.pollSilenceNs(network.getLoop().getNowNs());
   }
 
   /** Serializes {@code message} into the buffer. Returns false if it was dropped. */
@@ -157,6 +181,15 @@ final class Peer {
 
   private @Nullable Session selectSession() {
     return outbound != null && (prefersOutbound || inbound == null) ? outbound : inbound;
+  }
+
+  private void requestKeepalive() {
+    Session session = selectSession();
+    if (session == null) {
+      openConnection();
+    } else {
+      session.requestKeepalive();
+    }
   }
 
   private void addBacklog(int byteCount) {

@@ -33,19 +33,28 @@ final class Session implements FrameDecoder.Listener {
   private final Carrier carrier;
   private final FrameDecoder decoder;
   private final Role remoteRole;
+  private final KeepaliveExchange keepalives;
   private final FragmentAssembler assembler = new FragmentAssembler();
   private long partialFrameProgressNs;
+  private KeepaliveExchange.@Nullable Keepalive lastKeepalive;
 
   /** Null unless the incomplete frame has, or awaits, a reservation in {@link ClientInput}. */
   private @Nullable Cancellable largeFrameTimer;
 
   /** {@code decoder} is the one in which {@code carrier} decodes this session's input. */
-  Session(TcpNetwork network, Peer peer, Carrier carrier, FrameDecoder decoder, Role remoteRole) {
+  Session(
+      TcpNetwork network,
+      Peer peer,
+      Carrier carrier,
+      FrameDecoder decoder,
+      Role remoteRole,
+      KeepaliveExchange keepalives) {
     this.network = network;
     this.peer = peer;
     this.carrier = carrier;
     this.decoder = decoder;
     this.remoteRole = remoteRole;
+    this.keepalives = keepalives;
   }
 
   /** Gives this session to its peer, or throws if the node has too many clients. */
@@ -64,6 +73,22 @@ final class Session implements FrameDecoder.Listener {
     return carrier;
   }
 
+  void requestKeepalive() {
+    network.getOutbox().postTask(keepalives::sendRequest);
+  }
+
+  /** Tells the peer of a keepalive that has arrived for its loop since the previous call. */
+  @SuppressWarnings("ReferenceEquality") // Consecutive keepalives are usually equal.
+  void collectKeepalive() {
+    KeepaliveExchange.Keepalive keepalive = keepalives.getLastKeepalive();
+    if (keepalive != null
+        && keepalive != lastKeepalive
+        && keepalive.isLoopLive(peer.getAddress().loop())) {
+      peer.recordSignOfLife();
+    }
+    lastKeepalive = keepalive;
+  }
+
   /** See {@link Network#isReceivingFrom}. */
   boolean isReceivingFrame() {
     // A busy node writes fragments only once per loop iteration, which can exceed the interval.
@@ -80,6 +105,7 @@ final class Session implements FrameDecoder.Listener {
   @Override
   public void handleFrame(int type, ByteReader payload) {
     endLargeFrame();
+    peer.recordSignOfLife();
     switch (type) {
       case FRAGMENT_FRAME -> handleFragmentFrame(Channel.CLIENT, payload);
       case RELAY_FRAGMENT_FRAME -> handleFragmentFrame(Channel.CLIENT_RELAY, payload);
@@ -93,6 +119,7 @@ final class Session implements FrameDecoder.Listener {
       return;
     }
     partialFrameProgressNs = network.getLoop().getNowNs();
+    peer.recordSignOfLife();
     if (remoteRole == Role.CLIENT
         && largeFrameTimer == null
         && decoder.getDeclaredBytes() > ClientInput.SMALL_FRAME_BYTES) {

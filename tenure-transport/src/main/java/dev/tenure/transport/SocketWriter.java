@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the socket.
 final class SocketWriter {
+  private static final int MAX_UNCONGESTED_WRITES = 8;
+
   private final SocketChannel socket;
   private final ByteBuffer transferBuffer;
   private @Nullable FileDescriptor descriptor;
@@ -54,6 +56,11 @@ final class SocketWriter {
           queuedWriteCount--;
           onCompletion.accept(size);
         });
+  }
+
+  /** Returns whether so many writes are queued that one more would tell the other end nothing. */
+  boolean isCongested() {
+    return queuedWriteCount >= MAX_UNCONGESTED_WRITES;
   }
 
   /** Returns how many bytes need not be queued. */

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The {@link Network} of a real node or client, over authenticated TCP connections.
@@ -53,6 +54,7 @@ public final class TcpNetwork implements Network {
   private final Counter receivedMessages;
   private final Counter droppedMessages;
   private BiConsumer<Address, String> rejectionListener = (unused, unused2) -> {};
+  private volatile Predicate<Address> isCutOff = unused -> false;
   private long nodeBacklogBytes;
 
   /** The size of the undelivered messages between this loop's own shards. */
@@ -175,6 +177,18 @@ public final class TcpNetwork implements Network {
   }
 
   @Override
+  public long getSilenceNs(Address node) {
+    return node.equals(localAddress) || isClientAddress(node)
+        ? 0
+        : getOrCreatePeer(node).pollSilenceNs();
+  }
+
+  @Override
+  public void dropKeepalives(Predicate<Address> newIsCutOff) {
+    isCutOff = newIsCutOff;
+  }
+
+  @Override
   public void registerHandler(Channel channel, Handler handler) {
     handlers.put(channel, handler);
   }
@@ -215,6 +229,11 @@ public final class TcpNetwork implements Network {
   /** Returns whether {@code address} is the synthetic address of a client's connection. */
   static boolean isClientAddress(Address address) {
     return address.port() == 0;
+  }
+
+  /** Thread-safe. */
+  boolean dropsKeepalives(Address peer) {
+    return isCutOff.test(peer);
   }
 
   EventLoop getLoop() {
@@ -297,7 +316,8 @@ public final class TcpNetwork implements Network {
   }
 
   private Peer getOrCreatePeer(Address address) {
-    return peers.computeIfAbsent(address, this::createPeer);
+    Peer peer = peers.get(address);
+    return peer != null ? peer : peers.computeIfAbsent(address, this::createPeer);
   }
 
   private Peer createPeer(Address address) {

@@ -112,6 +112,12 @@ public final class RelayNetwork extends ForwardingNetwork {
     delegate.send(destination, channel, message, urgency);
   }
 
+  /** A route shows that its node has recently answered through the relay. */
+  @Override
+  public long getSilenceNs(Address node) {
+    return routes.isEmpty() || findRelay(node) == null ? delegate.getSilenceNs(node) : 0;
+  }
+
   /** Returns the network without relays. */
   Network getDirectNetwork() {
     return delegate;

@@ -111,6 +111,7 @@ public final class FaultInjection {
     boolean addsFault = !faults.containsAll(newFaults);
     faults.clear();
     faults.addAll(newFaults);
+    network.updateKeepalives(faults, peers);
     disk.resumeOperations();
     workers.unblockThreads();
     if (!addsFault) {

@@ -11,7 +11,9 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.node.ClusterNetwork;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Drops and holds messages as the node's {@link NodeFault}s require. */
@@ -57,6 +59,20 @@ final class FaultyNetwork extends ForwardingNetwork {
       detectLargeAttempt(message);
     }
     delegate.send(destination, channel, message, urgency);
+  }
+
+  /** Adapts the failure detector to {@code active}. Empty {@code peers} stands for all nodes. */
+  void updateKeepalives(Set<NodeFault> active, List<Address> peers) {
+    boolean cutsNodes =
+        active.contains(NodeFault.DROP_FROM_NODES) || active.contains(NodeFault.DROP_TO_NODES);
+    boolean cutsClients =
+        active.contains(NodeFault.DROP_FROM_CLIENTS) || active.contains(NodeFault.DROP_TO_CLIENTS);
+    dropKeepalives(peer ->
+        peer.port() == 0
+            ? cutsClients
+            : cutsNodes
+                && !peer.sharesProcessWith(getLocalAddress())
+                && (peers.isEmpty() || peers.contains(peer.getProcess())));
   }
 
   void deliverHeldMessages() {

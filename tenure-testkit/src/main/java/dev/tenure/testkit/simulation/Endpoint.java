@@ -4,6 +4,7 @@ import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.FailureDetector;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
@@ -29,6 +30,7 @@ final class Endpoint implements Network {
   private final RandomGenerator random;
   private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
   private final Map<Address, SendBuffer> buffers = new HashMap<>();
+  private final Map<Address, FailureDetector> failureDetectors = new HashMap<>();
 
   Endpoint(
       SimulatedNetwork network, SimulatedProcess process, Address address, RandomGenerator random) {
@@ -46,6 +48,17 @@ final class Endpoint implements Network {
   @Override
   public boolean isReceivingFrom(Address sender) {
     return network.isTransmitting(sender, address);
+  }
+
+  @Override
+  public long getSilenceNs(Address node) {
+    FailureDetector detector =
+        failureDetectors.computeIfAbsent(
+            node, _ -> new FailureDetector(() -> network.requestKeepalive(this, node)));
+    if (node.equals(address) || isReceivingFrom(node)) {
+      detector.recordSignOfLife();
+    }
+    return detector.pollSilenceNs(process.getNowNs());
   }
 
   @Override
@@ -78,6 +91,7 @@ final class Endpoint implements Network {
    * simulation.
    */
   void receivePacket(Packet packet) {
+    recordSignOfLife(packet.sender());
     process.execute(() -> {
       LOG.trace("{}: {}", network.getSimulation(), packet);
       process.chargeForMessage();
@@ -89,6 +103,17 @@ final class Endpoint implements Network {
         Arrays.fill(buffer, (byte) -1);
       }
     });
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  void recordSignOfLife(Address sender) {
+    FailureDetector detector = failureDetectors.get(sender);
+    if (detector != null) {
+      detector.recordSignOfLife();
+    }
   }
 
   /** Packets that leave together, when the most urgent of them is due. */

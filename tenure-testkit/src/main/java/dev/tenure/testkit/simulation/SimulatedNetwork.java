@@ -55,6 +55,9 @@ public final class SimulatedNetwork {
     long transmissionEndNs;
     long retransmissionNs;
     long sentBytes;
+
+    /** Whether the last packet was held or lost, which stops keepalives as it would in TCP. */
+    boolean isInterrupted;
   }
 
   public SimulatedNetwork(Simulation simulation) {
@@ -166,14 +169,17 @@ public final class SimulatedNetwork {
   void transmitPackets(List<Packet> packets) {
     Packet first = packets.getFirst();
     boolean isLoopback = first.sender().sharesProcessWith(first.destination());
-    boolean isBlocked =
-        blockedRoutes.contains(
-            new Route(first.sender().getProcess(), first.destination().getProcess()));
+    boolean isBlocked = isBlocked(first.sender(), first.destination());
     Link link = getLink(first.sender(), first.destination());
     List<Packet> inOrder = new ArrayList<>(packets.size());
     for (Packet packet : packets) {
-      if (passFilters(packet) && (isLoopback || (!isBlocked && passConditions(packet)))) {
-        inOrder.add(packet);
+      if (!passFilters(packet)) {
+        link.isInterrupted = true;
+      } else if (isLoopback || !isBlocked) {
+        link.isInterrupted = !isLoopback && isLost(packet);
+        if (isLoopback || (!link.isInterrupted && passReordering(packet))) {
+          inOrder.add(packet);
+        }
       }
     }
     inOrder.forEach(packet -> link.sentBytes += packet.payload().length);
@@ -198,6 +204,35 @@ public final class SimulatedNetwork {
   boolean isTransmitting(Address sender, Address destination) {
     return linkBytesPerSecond > 0
         && getLink(sender, destination).transmissionEndNs > simulation.getNowNs();
+  }
+
+  /** The loop {@code node} answers at no cost, however long its queue, as soon as it runs. */
+  void requestKeepalive(Endpoint requester, Address node) {
+    Address origin = requester.getLocalAddress();
+    Runnable answer = () -> transmitKeepalive(node, origin, () -> requester.recordSignOfLife(node));
+    transmitKeepalive(
+        origin,
+        node,
+        () -> {
+          Endpoint endpoint = endpoints.get(node);
+          if (endpoint != null) {
+            endpoint.getProcess().runBelowQueue(answer);
+          }
+        });
+  }
+
+  private void transmitKeepalive(Address sender, Address destination, Runnable onArrival) {
+    Link link = getLink(sender, destination);
+    if (sender.sharesProcessWith(destination)) {
+      onArrival.run();
+    } else if (!link.isInterrupted && !isBlocked(sender, destination)) {
+      long waitNs = Math.max(0, link.retransmissionNs - simulation.getNowNs());
+      simulation.schedule(waitNs + baseConditions.maxLatency().toNanos(), onArrival);
+    }
+  }
+
+  private boolean isBlocked(Address sender, Address destination) {
+    return blockedRoutes.contains(new Route(sender.getProcess(), destination.getProcess()));
   }
 
   private boolean isSegmentLost(Packet packet) {
@@ -235,18 +270,19 @@ public final class SimulatedNetwork {
     return true;
   }
 
-  /** Draws the faults of {@code packet}, and returns whether it is to be delivered in order. */
-  private boolean passConditions(Packet packet) {
+  private boolean isLost(Packet packet) {
     for (ExtraConditions extra : extraConditions) {
       if (extra.conditions().lossProbability() > 0
           && extra.predicate().test(packet)
           && random.nextDouble() < extra.conditions().lossProbability()) {
-        return false;
+        return true;
       }
     }
-    if (random.nextDouble() < baseConditions.lossProbability()) {
-      return false;
-    }
+    return random.nextDouble() < baseConditions.lossProbability();
+  }
+
+  /** Draws the delays of {@code packet}, and returns whether it is to be delivered in order. */
+  private boolean passReordering(Packet packet) {
     for (ExtraConditions extra : extraConditions) {
       if (extra.predicate().test(packet) && !passReordering(packet, extra.conditions())) {
         return false;

@@ -66,6 +66,48 @@ class SimulatedNetworkTest {
   }
 
   @Test
+  void aNodeWithALongQueueIsNotSuspected() {
+    right.process.setMessageCost(SECOND);
+    left.sendNumbers(RIGHT, Channel.COMMIT, 10);
+
+    assertThat(pollMaxSilenceNs()).isLessThan(Network.SUSPICION_TIMEOUT_NS);
+  }
+
+  @Test
+  void aPausedNodeIsSuspectedUntilItResumes() {
+    right.process.pause();
+    assertThat(pollMaxSilenceNs()).isGreaterThan(Network.SUSPICION_TIMEOUT_NS);
+
+    right.process.resume();
+    simulation.runFor(Duration.ofMillis(1));
+    assertThat(pollMaxSilenceNs()).isLessThan(Network.SUSPICION_TIMEOUT_NS);
+  }
+
+  @Test
+  void aNodeThatDoesNotReceiveIsSuspected() {
+    network.partitionOneWay(List.of(LEFT), List.of(RIGHT));
+
+    assertThat(pollMaxSilenceNs()).isGreaterThan(Network.SUSPICION_TIMEOUT_NS);
+  }
+
+  @Test
+  void aGapBetweenPollsIsNoSilence() {
+    assertThat(left.endpoint.isSuspected(RIGHT)).isFalse();
+    simulation.runFor(SECOND);
+
+    assertThat(left.endpoint.isSuspected(RIGHT)).isFalse();
+  }
+
+  private long pollMaxSilenceNs() {
+    long maxNs = 0;
+    for (int count = 0; count < 100; count++) {
+      maxNs = Math.max(maxNs, left.endpoint.getSilenceNs(RIGHT));
+      simulation.runFor(Duration.ofMillis(20));
+    }
+    return maxNs;
+  }
+
+  @Test
   void bufferOfMessageIsOverwrittenAfterItsHandler() {
     left.sendNumbers(RIGHT, Channel.COMMIT, 1);
     simulation.runFor(SECOND);

@@ -1,6 +1,7 @@
 package dev.tenure.core.environment;
 
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A network that intercepts the messages of {@link #delegate}, and forwards every query to it. */
 public abstract class ForwardingNetwork implements Network {
@@ -38,5 +39,20 @@ public abstract class ForwardingNetwork implements Network {
   @Override
   public boolean isReceivingFrom(Address sender) {
     return delegate.isReceivingFrom(sender);
+  }
+
+  @Override
+  public long getSilenceNs(Address node) {
+    return delegate.getSilenceNs(node);
+  }
+
+  @Override
+  public final long getDirectSilenceNs(Address node) {
+    return delegate.getDirectSilenceNs(node);
+  }
+
+  @Override
+  public final void dropKeepalives(Predicate<Address> isCutOff) {
+    delegate.dropKeepalives(isCutOff);
   }
 }

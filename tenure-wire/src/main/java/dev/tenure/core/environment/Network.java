@@ -2,6 +2,7 @@ package dev.tenure.core.environment;
 
 import dev.tenure.core.codec.ByteReader;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Unreliable messaging, used on the event loop only.
@@ -15,6 +16,9 @@ public interface Network {
 
   /** Messages for a node may be dropped while its {@link #getBacklogBytes} is at least this. */
   int MAX_PEER_BACKLOG_BYTES = 16 << 20;
+
+  /** See {@link #isSuspected}. */
+  long SUSPICION_TIMEOUT_NS = 250_000_000;
 
   /** Receives the messages of one channel. */
   @FunctionalInterface
@@ -44,6 +48,35 @@ public interface Network {
   default boolean isReceivingFrom(Address sender) {
     return false;
   }
+
+  /**
+   * Polls the failure detector, and returns for how long the loop {@code node} has shown no sign of
+   * life. Call it at least every 100 ms while waiting for that loop: a gap between two calls counts
+   * no more than that, so a stall of the caller blames nobody.
+   *
+   * <p>Every message is a sign of life. Without one, the calls make the transport request
+   * keepalives, which are answered below the remote loop's queue, unless that loop is stuck. So a
+   * slow node is never silent. A node of a version before 9 answers no such request.
+   */
+  default long getSilenceNs(Address node) {
+    return 0;
+  }
+
+  /** Like {@link #getSilenceNs}, for traffic that no third node relays. */
+  default long getDirectSilenceNs(Address node) {
+    return getSilenceNs(node);
+  }
+
+  /** Returns whether {@link #getSilenceNs} is so long that {@code node} may have failed. */
+  default boolean isSuspected(Address node) {
+    return getSilenceNs(node) >= SUSPICION_TIMEOUT_NS;
+  }
+
+  /**
+   * Makes this loop and the peers that the thread-safe {@code isCutOff} accepts silent for each
+   * other. It is for injected faults, which drop messages above the failure detector.
+   */
+  default void dropKeepalives(Predicate<Address> isCutOff) {}
 
   default void send(Address destination, Channel channel, Message message) {
     send(destination, channel, message, Urgency.IMMEDIATE);
