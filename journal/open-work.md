@@ -28,6 +28,8 @@ Every script of these kinds is right. Three independent testers made 20 new find
 - No tester has tried a696c727 (Kotlin constants, arrays), c97d3d3c (two founders), the adoption of a subscription's id, or the last repair of `IgnoredFields`.
 - Not seen to fail without their fix: `AccessAnalysisTest`, `RevocationTest`, `HttpCapacityTest`, `InternalRoutesTest`. The bounds for watches, polls, prepared writes, spooling and installations have no test of their own.
 - Testers reviewed the changed tests. Looser than before: `JacksonAnnotationsTest` accepts `passwordHash` as input, `EventRoutesTest` supplies its own `@Internal` rule, and `DeploymentModel` exempts changed defaults. Not reviewed: `KotlinClassesTest` in a696c727, and `InPlaceReadTest`.
+- Weaker by design, since the behaviour changed: `MissingMemberTest`, `DroppedStateTest`, `StoredGrowthTest` and `ChangedStateTest`. The model's rule for absent components changed after seed 2021 failed, and a tester reviewed that.
+- After an upgrade, removing a published field needs a confirmation, since 3c12e536 recorded no message layouts. A tester's script expects none, and fails by choice.
 - [The model](model-of-changing-classes.md) finds all five kinds when their fixes are reverted. It passed 20,000 fresh seeds at 6124eb87, and 800 after 18dc091c changed its rule for defaults. It omits added shards, partly lost events and enum changes.
 - 4,800 fresh simulator seeds of eight workloads ran on c5bda908. `quotas` 41000325 exceeds the checker's search limit, and passes with a higher one in a scratch copy.
 - Leads: a converting JSON setter changes or rejects values that 3c12e536 took unchanged (`[3,3,1]` through a `Set`, `10` through a `double`). Outcomes that 3c12e536 stored have no roles. A backup of version 9 restores into an unfinalized cluster.
