@@ -2,6 +2,7 @@ package dev.tenure.server;
 
 import dev.tenure.client.Connection;
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.deployment.Application;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.VersionedRunner;
@@ -190,6 +191,21 @@ public final class NodeServer implements Closeable {
     return () ->
         threadIds.stream().mapToLong(ManagementFactory.getThreadMXBean()::getThreadCpuTime).sum()
             / threadIds.size();
+  }
+
+  /** Returns how many requests the leaders of all loops have started. Waits for each loop. */
+  public long countStartedRequests() {
+    return servers.stream()
+        .map(LoopServer::getStorage)
+        .mapToLong(storage ->
+            storage
+                .loop()
+                .callAndWait(() ->
+                    storage
+                        .counters()
+                        .getCounter(RequestAdmission.STARTED_COUNTER_NAME)
+                        .getValue()))
+        .sum();
   }
 
   /** Runs {@code task} on the loop that leads {@code shard}, if there is one, and waits for it. */

@@ -1,10 +1,8 @@
 package dev.tenure.server.cli;
 
-import dev.tenure.Context;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.hook.FixedLocale;
 import dev.tenure.core.hook.HeapReservation;
-import dev.tenure.core.node.Node;
 import dev.tenure.server.NodeServer;
 import dev.tenure.server.NodeSettings;
 import dev.tenure.server.jvm.EagerCompilation;
@@ -13,7 +11,6 @@ import dev.tenure.server.jvm.OldGenerationMonitor;
 import dev.tenure.server.jvm.SoftHeapLimit;
 import dev.tenure.server.topology.ClusterStatus;
 import dev.tenure.server.warmup.WarmUp;
-import dev.tenure.transport.EventLoop;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -112,6 +109,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    EagerCompilation.initializeClasses(/* isTraining= */ false);
     prepareJvm();
     NodeServer server = new NodeServer(createSettings(), this::haltProcess);
     HeapReservation.setProcess(server.getProcess());
@@ -132,7 +130,6 @@ final class NodeCommand implements Callable<Integer> {
 
   /** Sets up what all nodes of a process share. */
   static void prepareJvm() throws IOException {
-    EagerCompilation.initializeClasses(Context.class, Node.class, EventLoop.class);
     // Library code reads these on an application's behalf, as String.format does for "%tH".
     Locale.setDefault(FixedLocale.LOCALE);
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));

@@ -1,5 +1,6 @@
 package dev.tenure.server.cli;
 
+import dev.tenure.server.jvm.EagerCompilation;
 import dev.tenure.server.jvm.InitialHeap;
 import dev.tenure.server.warmup.WarmUp;
 import java.io.IOException;
@@ -16,6 +17,7 @@ final class TrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    EagerCompilation.initializeClasses(/* isTraining= */ true);
     NodeCommand.prepareJvm();
     InitialHeap.touchPages(/* loopCount= */ 1);
     int committedCount = new WarmUp(eventCount, /* usesTls= */ false, () -> true).runEvents();

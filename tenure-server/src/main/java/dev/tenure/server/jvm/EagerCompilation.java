@@ -1,11 +1,12 @@
 package dev.tenure.server.jvm;
 
+import java.io.File;
 import java.io.IOException;
-import java.net.JarURLConnection;
-import java.net.URL;
-import java.util.Objects;
-import java.util.jar.JarEntry;
-import java.util.jar.JarInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /**
  * Makes the JVM compile a leader's code before the node leads. With {@code -XX:+AOTCompileEagerly}
@@ -15,39 +16,47 @@ import java.util.jar.JarInputStream;
 public final class EagerCompilation {
   private static final String CLASS_SUFFIX = ".class";
 
+  /** The packages of the API, the runtime and its transport, whichever jars have them. */
+  private static final Pattern RUNTIME_ENTRY_PATTERN =
+      Pattern.compile("dev/tenure/((core|transport)/.*|[^/]*)");
+
   private EagerCompilation() {}
 
   /**
-   * Initializes every class in the jars of {@code representatives}. Call it before other threads
-   * use those classes, because concurrent initialization in another order can deadlock.
+   * Initializes every class of the runtime. Call it before other threads use those classes, because
+   * concurrent initialization in another order can deadlock.
+   *
+   * @param isTraining whether this JVM records an AOT cache, from which the classes then load
+   *     faster
    */
-  public static void initializeClasses(Class<?>... representatives) throws IOException {
-    if (JvmFlags.isEnabled("AOTCompileEagerly")) {
-      for (Class<?> representative : representatives) {
-        initializeJar(representative);
+  public static void initializeClasses(boolean isTraining) throws IOException {
+    if (isTraining || JvmFlags.isEnabled("AOTCompileEagerly")) {
+      for (String name : listRuntimeClasses(System.getProperty("java.class.path"))) {
+        try {
+          Class.forName(name);
+        } catch (ClassNotFoundException e) {
+          throw new IOException("the jar of " + name + " changed during the start", e);
+        }
       }
     }
   }
 
-  private static void initializeJar(Class<?> representative) throws IOException {
-    // The code source of a cached class has no location if the jars moved after the cache was
-    // created.
-    URL classFile =
-        Objects.requireNonNull(
-            representative.getResource(representative.getSimpleName() + CLASS_SUFFIX));
-    if (!(classFile.openConnection() instanceof JarURLConnection connection)) {
-      return; // An AOT cache contains only classes from jars.
-    }
-    try (JarInputStream jar = new JarInputStream(connection.getJarFileURL().openStream())) {
-      for (JarEntry entry = jar.getNextJarEntry(); entry != null; entry = jar.getNextJarEntry()) {
-        String path = entry.getName();
-        if (path.endsWith(CLASS_SUFFIX) && !path.endsWith("-info" + CLASS_SUFFIX)) {
-          String name = path.substring(0, path.length() - CLASS_SUFFIX.length()).replace('/', '.');
-          Class.forName(name, true, representative.getClassLoader());
+  /** Omits the directories of {@code classPath}, since an AOT cache has only classes from jars. */
+  static List<String> listRuntimeClasses(String classPath) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String path : classPath.split(File.pathSeparator, -1)) {
+      File file = new File(path);
+      if (file.isFile() && file.getName().startsWith("tenure-")) {
+        try (ZipFile jar = new ZipFile(file)) {
+          jar.stream()
+              .map(ZipEntry::getName)
+              .filter(name -> name.endsWith(CLASS_SUFFIX) && !name.endsWith("-info" + CLASS_SUFFIX))
+              .filter(RUNTIME_ENTRY_PATTERN.asMatchPredicate())
+              .map(name -> name.substring(0, name.lastIndexOf('.')).replace('/', '.'))
+              .forEach(names::add);
         }
       }
-    } catch (ClassNotFoundException e) {
-      throw new IOException("the jar of " + representative + " changed during the start", e);
     }
+    return names;
   }
 }

@@ -2,6 +2,7 @@ package dev.tenure.server.warmup;
 
 import dev.tenure.client.Connection;
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.node.NodeConfig;
@@ -58,6 +59,13 @@ final class PrivateCluster implements Closeable {
   private static final Duration FOUNDING_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final ProfileRequest PROFILE_REQUEST = new ProfileRequest(1_000, 20);
+
+  /** Some events of a burst exceed it, so that the first real slow event finds compiled code. */
+  private static final Duration SLOW_EVENT_THRESHOLD = Duration.ofMillis(20);
+
+  /** One node asks for one-phase commits throughout, as a real one does only under load. */
+  private static final ProtocolOptions BUSY_NODE_OPTIONS =
+      ProtocolOptions.DEFAULT.withOnePhaseBusyPercent(0);
 
   /** Small, so that the nodes take snapshots and reuse segments within seconds. */
   private static final ReplicationOptions REPLICATION_OPTIONS =
@@ -141,12 +149,14 @@ final class PrivateCluster implements Closeable {
         jarFile,
         credentialsDirectory,
         /* tracing= */ null,
-        /* slowEventThreshold= */ Duration.ZERO,
+        SLOW_EVENT_THRESHOLD,
         /* isFaultInjectionEnabled= */ false,
         NodeConfig.builder(List.of(addresses.getFirst()))
             .setInitialNodeCount(NODE_COUNT)
             .setShardCount(size.shardCount)
             .setReplicationOptions(REPLICATION_OPTIONS)
+            .setProtocolOptions(
+                address.equals(addresses.getFirst()) ? BUSY_NODE_OPTIONS : ProtocolOptions.DEFAULT)
             .build());
   }
 

@@ -30,27 +30,23 @@ final class PrivateThreads extends ThreadGroup {
   static <T> T runAndWait(Task<T> task) throws InterruptedException {
     CompletableFuture<T> result = new CompletableFuture<>();
     PrivateThreads group = new PrivateThreads(result::completeExceptionally);
-    PrintStream standardError = System.err;
-    System.setErr(group.createFilter(standardError));
-    try {
-      Thread thread =
-          Thread.ofPlatform()
-              .group(group)
-              .name("tenure-warm-up")
-              .daemon()
-              .start(() -> {
-                try {
-                  result.complete(task.runTask(result::completeExceptionally));
-                } catch (Exception e) {
-                  result.completeExceptionally(e);
-                }
-              });
-      var _ = result.whenComplete((_, _) -> thread.interrupt());
-      thread.join();
-      return result.join();
-    } finally {
-      System.setErr(standardError);
-    }
+    // The filter stays, since a log thread of the group may outlive the task.
+    System.setErr(group.createFilter(System.err));
+    Thread thread =
+        Thread.ofPlatform()
+            .group(group)
+            .name("tenure-warm-up")
+            .daemon()
+            .start(() -> {
+              try {
+                result.complete(task.runTask(result::completeExceptionally));
+              } catch (Exception e) {
+                result.completeExceptionally(e);
+              }
+            });
+    var _ = result.whenComplete((_, _) -> thread.interrupt());
+    thread.join();
+    return result.join();
   }
 
   @Override

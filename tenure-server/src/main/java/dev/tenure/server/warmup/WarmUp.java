@@ -2,14 +2,17 @@ package dev.tenure.server.warmup;
 
 import dev.tenure.client.TenureClient;
 import dev.tenure.server.NodeServer;
+import dev.tenure.server.jvm.CompilerQueue;
 import dev.tenure.server.monitor.HotReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -17,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the {@link Workload} on a {@link PrivateCluster}, while the real node is ready and idle. The
- * node serves throughout, and a failure of the warm-up costs it only speed.
+ * Runs the {@link Workload} on a {@link PrivateCluster}, while the real node is ready and its
+ * leaders are idle. The node serves throughout, and a failure of the warm-up costs it only speed.
  */
 public final class WarmUp {
   /** The system property with the number of events to run. Without it, a node runs none. */
@@ -33,6 +36,11 @@ public final class WarmUp {
 
   /** A node that has been busy for this long has been warmed up by its own traffic. */
   private static final Duration MAX_BUSY_DURATION = Duration.ofMinutes(2);
+
+  /** After this long, a node that is still warming up gets its shards back all the same. */
+  private static final long MAX_LEADERSHIP_DELAY_SECONDS = 45;
+
+  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(15);
 
   /** Unloading the built-in application would discard all compiled code that refers to it. */
   private static final List<ClassLoader> RETAINED_CLASS_LOADERS = new ArrayList<>();
@@ -54,12 +62,15 @@ public final class WarmUp {
   public static void startInBackground(NodeServer server) {
     int eventCount = Integer.parseInt(System.getProperty(EVENT_COUNT_PROPERTY, "0"));
     if (eventCount > 0) {
-      IdleDetector detector = new IdleDetector(System::nanoTime, server.createLoopCpuClock());
+      IdleDetector detector =
+          new IdleDetector(
+              System::nanoTime, server.createLoopCpuClock(), server::countStartedRequests);
       WarmUp warmUp = new WarmUp(eventCount, server.usesTls(), detector::isIdle);
       if (server.getLoopCount() == 1) {
         warmUp.clusterSize = PrivateCluster.Size.SMALL;
       }
       server.registerGauge(REMAINING_EVENTS_GAUGE, warmUp.remainingEventCount::get);
+      server.getProcess().setWarmingUp(true);
       server.runWhenReady(() ->
           Thread.ofPlatform().name("tenure-warm-up").daemon().start(() -> warmUp.warmNode(server)));
     }
@@ -76,9 +87,14 @@ public final class WarmUp {
 
   private void warmNode(NodeServer server) {
     long startNs = System.nanoTime();
+    Runnable acceptLeaders = () -> server.getProcess().setWarmingUp(false);
+    CompletableFuture.delayedExecutor(MAX_LEADERSHIP_DELAY_SECONDS, TimeUnit.SECONDS)
+        .execute(acceptLeaders);
     try {
       server.getApplication().runner().createMethodHandles();
       int committedCount = runEvents();
+      // The events end seconds before the compilations that they have requested.
+      CompilerQueue.awaitEmptyQueue(COMPILATION_TIMEOUT);
       LOG.info(
           "The warm-up committed {} private events in {} ms",
           committedCount,
@@ -86,6 +102,7 @@ public final class WarmUp {
     } catch (RuntimeException | InterruptedException e) {
       LOG.warn("The warm-up failed, so the first requests will be slower", e);
     } finally {
+      acceptLeaders.run();
       remainingEventCount.set(0);
     }
   }

@@ -69,6 +69,35 @@ class LauncherScriptIT {
     assertThat(runCommand(0, environment, TENURE, "--help")).contains("-XX:-AOTAdapterCaching");
   }
 
+  /** The installation has an empty jar and an empty cache, so the JVM only prints its options. */
+  @ParameterizedTest
+  @CsvSource({
+    "compact, SerialGC, -Dunused=0, true",
+    "latency, G1GC, -Dunused=0, true",
+    "compact, SerialGC, -Dtenure.warmUpEvents=0, false"
+  })
+  void nodeCompilesEagerlyUnlessItsWarmUpIsOff(
+      String profile, String collector, String option, boolean isEager) throws Exception {
+    Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("tenure");
+    Files.copy(Path.of(TENURE), launcher);
+    Files.createSymbolicLink(directory.resolve("scripts"), HOME.resolve("scripts"));
+    Path jar = Files.createDirectory(directory.resolve("lib")).resolve("tenure-server.jar");
+    Files.setLastModifiedTime(Files.createFile(jar), FileTime.fromMillis(0));
+    Path cacheDirectory = Files.createDirectories(Path.of(findCacheDirectory().strip()));
+    Files.createFile(cacheDirectory.resolve(collector + ".aot"));
+    Map<String, String> environment =
+        Map.of(
+            "TENURE_JVM_PROFILE",
+            profile,
+            "TENURE_JAVA_OPTIONS",
+            option + " -XX:+PrintCommandLineFlags");
+
+    String output = runCommand(1, environment, "bash", launcher.toString(), "node");
+
+    assertThat(output).contains("-XX:AOTCache=");
+    assertThat(output.contains("-XX:+AOTCompileEagerly")).as(output).isEqualTo(isEager);
+  }
+
   @Test
   void cacheDirectoryDependsOnTheTimeOfAJarButNotOnItsAge() throws Exception {
     Path jar = Files.createDirectory(directory.resolve("lib")).resolve("tenure-server.jar");

@@ -10,6 +10,7 @@ import dev.tenure.server.security.CredentialsGenerator;
 import dev.tenure.server.topology.AdminSession;
 import dev.tenure.server.topology.ClusterOperator;
 import dev.tenure.server.topology.ClusterStatus;
+import dev.tenure.server.warmup.WarmUp;
 import dev.tenure.transport.ClusterDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,7 +96,11 @@ final class ManualCluster implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(getLogFile(index).toFile());
     builder.environment().put("TENURE_JVM_PROFILE", "compact");
-    builder.environment().put("TENURE_JAVA_OPTIONS", String.join(" ", jvmOptions));
+    builder
+        .environment()
+        .put(
+            "TENURE_JAVA_OPTIONS",
+            "-D" + WarmUp.EVENT_COUNT_PROPERTY + "=0 " + String.join(" ", jvmOptions));
     killNode(index);
     processes.put(index, builder.start());
   }

@@ -37,12 +37,15 @@ class PrivateThreadsTest {
     System.setErr(new PrintStream(output, true, StandardCharsets.UTF_8));
     Thread otherThread = Thread.ofPlatform().unstarted(() -> LOG.warn("real message"));
     try {
-      PrivateThreads.runAndWait(_ -> {
-        Thread.ofPlatform().start(() -> LOG.warn("private message")).join();
-        otherThread.start();
-        otherThread.join();
-        return 0;
-      });
+      Thread lateThread =
+          PrivateThreads.runAndWait(_ -> {
+            Thread.ofPlatform().start(() -> LOG.warn("private message")).join();
+            otherThread.start();
+            otherThread.join();
+            return Thread.ofPlatform().unstarted(() -> LOG.warn("late private message"));
+          });
+      lateThread.start();
+      lateThread.join();
     } finally {
       System.setErr(standardError);
     }

@@ -112,6 +112,7 @@ class WarmUpIT {
             for (String name :
                 List.of(
                     "coordinator.adopted_grants",
+                    "coordinator.one_phase_commits",
                     "gate.closings",
                     "event.large_plans",
                     "shares.uses",

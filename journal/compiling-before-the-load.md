@@ -1,0 +1,62 @@
+# Compiling before the load, on compact and restarted nodes
+
+Continues [warm code](warm-up.md), [the first seconds](first-seconds.md) and [hundreds of nodes](hundreds-of-nodes.md).
+All runs are single and unchecked, on 24 or fewer cores of a machine that other work kept busy. Counts and CPU times are therefore the evidence, and latencies only support them.
+
+## Problem
+A new cluster of 200 `compact` nodes refused 17,920 requests in 6 s. On separate machines, a zone's return refused requests when its nodes got their shards back: their warm-up had been waiting for an idle loop, which a follower under load never has.
+
+## What the first seconds of 150 nodes were spent on
+150 nodes on 24 cores at 15,000/s have the density and the load of 200 on 32. **C1 took 11 cores for 2.5 s, as much as all loops.** Each node compiled 400 methods, at 0.45 ms each, and all nodes did so at once.
+Connections, cold caches and page faults were suspected too. The run had 6 fetches for 100 events, 2,000 page faults in half a second, and no more time in the kernel than later seconds.
+
+Three things caused it:
+- The cache was trained on 250 events, so it lacked the methods of standing access, waits and backlogs.
+- The JVM compiles a recorded method only once it runs, unless it has `AOTCompileEagerly`. Only `latency` nodes had that.
+- **Eager compilation had silently stopped covering the runtime.** It needs a method's classes to be initialized, and a node initialized the jars of three classes. The split into modules had moved the shard, the store, the log and the values out of those jars.
+
+12 `compact` nodes at 100 events a second each. Compilations are for one node.
+
+| training events | eager | classes initialized | thresholds | compilations in the first 3 s | CPU from the start to the first request, s |
+| --- | --- | --- | --- | --- | --- |
+| 250 | no | none | a tenth | 157 | 5.6 |
+| 5,000 | yes | three jars | a tenth | 134 | 7.6 |
+| **5,000** | **yes** | **all of the runtime** | **the JDK's** | 42, of which 10 in the first second | 7.7 |
+
+The lower thresholds had been meant to help, and gathered the compilation into the first second. With the JDK's, the application's own methods are compiled over several seconds.
+A private cluster in each `compact` node was not built: it needs 256 MiB of free heap, and C1 needs no profile from it.
+
+Each node also had two full collections of 200 to 300 ms, which 7 MiB of new machine code triggers. `SweeperThreshold=100` removes them.
+
+| 150 nodes, 15,000/s | refused | p99 in each half second, ms | C1 in the first second, cores | start + import, s |
+| --- | --- | --- | --- | --- |
+| bd5e4ed9, with less of the machine | 3,592 | about 2,500 for 2 s | 11 | 52 + 21 |
+| with these changes | 0 | 258, 238, 108, 107 | 0.6 | 48 + 17 |
+
+**Cost.** A `compact` node needs 6 CPU seconds to start instead of 3, and 0.8 fewer for the import. A `latency` node compiles 2,250 more methods with C1 before it is ready, and as many fewer afterwards.
+Nodes with `-Dtenure.warmUpEvents=0`, such as those of tests, compile nothing eagerly.
+
+## A restarted node
+- **The warm-up pauses only while the node's own leaders are busy:** they started a request, and the loops used over 5% of a core. A follower's delay costs no request while the other two replicas are well.
+- **It ends when the compilers are done.** With two loops, 1,500 of a node's 4,100 C2 compilations were still queued after the last private event. They took another 5 to 8 s of CPU.
+- **The node gets no busy shard until then,** or until 45 s after it is ready.
+
+## The paths of a busy node
+Under a step, nearly every node discarded the code of its prepares at the first one-phase commit, which only a busy loop asks for, and loaded the logger at its first slow event.
+One private node now always asks for one-phase commits, and the private nodes log events over 20 ms. On 3 nodes of 8 loops, in the first second of a step to 120,000/s, a node then discarded 24 methods instead of 51, and loaded 9 classes instead of 36.
+
+## What failed: keeping all branches more cheaply
+Trap limits of 0 keep every branch, but also switch off intrinsics. Without branch profiles, C2 should keep the branches and the intrinsics. CPU is from `scripts/compare-cost`; the other columns are for one of 3 nodes of 2 loops, in the first second of a step to 20,000/s.
+
+| option | CPU for an event, µs | methods discarded | C2 compilations | C2, cores of all nodes |
+| --- | --- | --- | --- | --- |
+| **the JDK's speculation** | 63.6 | 20 | 75 | 2.0 |
+| `PerMethodTrapLimit=1` | 65.8 | not run | | |
+| `-C1ProfileBranches` | 67.0 | 23 | 79 | 1.9 |
+| that, and `-ProfileInterpreter` | not run | 16 | 66 | 2.1 |
+| trap limits of 0, as with one loop | 72.4 | not run | | |
+
+Branches were the wrong guess. What is discarded now is small, and as often by a type check. Most of the first second's compilation is of the application's own code, and of methods that the warm-up runs fewer than 512 times.
+
+## What failed: a lower priority for the compilers
+16 nodes on 12 cores stepped from 2,000 reads a second to 20,000 requests with races and audits. Two clusters ran at once, twice. The first half second had a p99 of 227 and 102 ms with the compilers 10 steps nicer, and 173 and 212 ms without. Not adopted.
