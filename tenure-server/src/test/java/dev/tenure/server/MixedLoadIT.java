@@ -102,7 +102,9 @@ class MixedLoadIT {
       putDocuments(cabinets, 0);
     }
     assertThat(new ClusterOperator(session).fetchStatus().sumCounters())
-        .hasEntrySatisfying("backup.backlog_overflows", count -> assertThat(count).isPositive());
+        .hasEntrySatisfying(
+            "backup.spooled_bytes",
+            count -> assertThat(count).isGreaterThan(CABINET_COUNT * DOCUMENT_BYTES));
     waitUntil(() -> recipients.size() == SUBSCRIPTION_COUNT, "every subscription has the message");
     for (Ref<Cabinet> cabinet : cabinets) {
       repeatUntilCommitted(() -> client.submit(cabinet, Cabinet::clearDocuments));

@@ -2,6 +2,7 @@ package dev.tenure.testkit;
 
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.recovery.Damage;
 import dev.tenure.core.recovery.RecoveryClient;
@@ -46,6 +47,11 @@ public class AdminConnection implements ClusterConnection {
       arrivedResults.clear();
       return results;
     };
+  }
+
+  @Override
+  public void pinShards(Map<Integer, Address> nodesByShard) {
+    client.pinShards(nodesByShard);
   }
 
   @Override

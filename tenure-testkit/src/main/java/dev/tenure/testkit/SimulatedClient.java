@@ -20,6 +20,7 @@ import dev.tenure.core.unit.ShardLayout;
 import dev.tenure.testkit.history.OutcomeChecker;
 import dev.tenure.testkit.simulation.SimulatedProcess;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -107,6 +108,10 @@ public final class SimulatedClient implements Connection {
       int shard, String name, Message arguments, Consumer<AdminResult> callback) {
     process.execute(() ->
         admin.sendToLeader(router, shard, name, arguments, OutcomeChecker.DEADLINE, callback));
+  }
+
+  void pinShards(Map<Integer, Address> nodesByShard) {
+    process.execute(() -> admin.pinShards(nodesByShard));
   }
 
   public TokenRegistry getTokenRegistry() {

@@ -3,6 +3,7 @@ package dev.tenure.core.backup;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,25 +17,29 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one online backup, in the calling thread.
  *
- * <p>It streams every shard until all streams are current, and then fixes a <em>cut</em>: it pauses
+ * <p>Every leader copies its shard to its own disk. The client then fixes a <em>cut</em>: it pauses
  * the appends of every leader, and resumes them once all have answered. If no pause expired and no
  * leader changed, there was an instant at which every log ended at its cut position. The streams up
  * to those positions are what a power failure at that instant could have left, so crash recovery
- * makes them consistent.
+ * makes them consistent. The client reads them afterwards at its own pace, from the nodes that have
+ * them, and needs another cut only if it loses one of those.
  */
 public final class BackupClient {
   public static final int DEFAULT_MAX_PAUSE_MS = 50;
   private static final int MAX_CUT_ATTEMPTS = 30;
+
+  /** For one attempt at a cut. */
   private static final int MAX_SHARD_FAILURES = 8;
 
   /** Bounds the memory of the pages in flight. */
   private static final int MAX_CONCURRENT_READS = 32;
 
-  /** How often a stream that is current is read while others are not, which bounds its backlog. */
+  /** How often a stream that is ready for the cut is read, which drains a node of version 8. */
   private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** On a slow link, a stream may wait for its turn for longer than its idle timeout. */
@@ -49,14 +54,16 @@ public final class BackupClient {
   private final List<ShardStream> streams;
   private final AtomicLong copiedBytes = new AtomicLong();
   private volatile long currentShardCount;
+  private volatile boolean isCutFixed;
 
   /** The client's end of a {@link BackupStream}. */
   private static final class ShardStream {
     final int shard;
     boolean isOpen;
     long id;
+    @Nullable Address node;
     long nextSequence;
-    long endPosition = Long.MAX_VALUE;
+    long endPosition;
     int failureCount;
     boolean isReading;
     long lastReadNs;
@@ -64,9 +71,6 @@ public final class BackupClient {
 
     /** Whether the last page was complete. */
     boolean isCurrent;
-
-    /** Whether the last page was full, so that the leader's backlog may be growing. */
-    boolean isLagging;
 
     ShardStream(int shard) {
       this.shard = shard;
@@ -116,22 +120,33 @@ public final class BackupClient {
           "no consistent cut in %d attempts: leaders changed, an event stayed undecided, or a round trip to all of them exceeded the maximum pause of %d ms"
               .formatted(MAX_CUT_ATTEMPTS, maxPauseMs));
     } finally {
-      connection.runCommand(BackupSource.CLOSE, encodeCommands(streams, (_, _) -> {}));
+      closeStreams();
     }
   }
 
   /** Returns a line of text for an operator. Any thread may call it. */
   public String describeProgress() {
-    return "Copied %d MiB; %d of %d shards are current."
-        .formatted(copiedBytes.get() >> 20, currentShardCount, streams.size());
+    return "Received %d MiB; %d of %d shards are %s."
+        .formatted(
+            copiedBytes.get() >> 20,
+            currentShardCount,
+            streams.size(),
+            isCutFixed ? "complete" : "ready for the cut");
   }
 
   private void copyShards() throws IOException {
-    streams.forEach(stream -> stream.endPosition = Long.MAX_VALUE);
-    readUntilCurrent(/* isCutFixed= */ false);
+    for (ShardStream stream : streams) {
+      stream.endPosition = BackupSource.NO_CUT;
+      stream.failureCount = 0;
+    }
+    readUntilCurrent();
   }
 
   private boolean tryFixCut() throws IOException {
+    runOnOpenStreams(BackupSource.KEEP_ALIVE, (_, arguments) -> arguments.writeBoolean(true));
+    if (!areAllOpen()) {
+      return false;
+    }
     runOnOpenStreams(BackupSource.PAUSE, (_, arguments) -> arguments.writeVarInt(maxPauseMs));
     for (Map.Entry<Integer, ByteReader> reply :
         runOnOpenStreams(BackupSource.RESUME, (_, _) -> {}).entrySet()) {
@@ -149,8 +164,27 @@ public final class BackupClient {
   }
 
   private boolean tryReadToCut() throws IOException {
-    readUntilCurrent(/* isCutFixed= */ true);
-    return areAllOpen();
+    Map<Integer, Address> nodesByShard = new TreeMap<>();
+    for (ShardStream stream : streams) {
+      if (stream.node != null) {
+        nodesByShard.put(stream.shard, stream.node);
+      }
+    }
+    connection.pinShards(nodesByShard);
+    isCutFixed = true;
+    readUntilCurrent();
+    if (areAllOpen()) {
+      return true;
+    }
+    closeStreams();
+    return false;
+  }
+
+  private void closeStreams() {
+    connection.runCommand(BackupSource.CLOSE, encodeCommands(streams, (_, _) -> {}));
+    streams.forEach(stream -> stream.isOpen = false);
+    connection.pinShards(Map.of());
+    isCutFixed = false;
   }
 
   private boolean areAllOpen() {
@@ -175,6 +209,7 @@ public final class BackupClient {
           ShardStream stream = streams.get(shard);
           stream.isOpen = true;
           stream.id = reply.readLong();
+          stream.node = reply.getRemaining() > 0 ? Address.readFrom(reply) : null;
           stream.nextSequence = 0;
         });
   }
@@ -182,9 +217,9 @@ public final class BackupClient {
   /**
    * Reads pages until every stream is current. Each stream advances by itself, so neither a large
    * shard nor a slow leader sets the pace of the others; see journal/ten-times-the-data.md. A
-   * stream that fails is reopened, unless {@code isCutFixed}, when the cut is lost.
+   * stream that fails is reopened, unless {@link #isCutFixed}, when the cut is lost.
    */
-  private void readUntilCurrent(boolean isCutFixed) throws IOException {
+  private void readUntilCurrent() throws IOException {
     streams.forEach(stream -> stream.isCurrent = false);
     ClusterConnection.Pipeline pipeline = connection.openPipeline(BackupSource.READ);
     int readCount = 0;
@@ -212,16 +247,14 @@ public final class BackupClient {
     }
   }
 
-  /** Selects up to {@code maxCount} streams: those that lag, and then the least recently read. */
+  /** Selects up to {@code maxCount} streams, the least recently read first. */
   private List<ShardStream> startReads(int maxCount) {
     long nowNs = connection.getNowNs();
     List<ShardStream> selected =
         streams.stream()
-            .filter(stream -> !stream.isReading)
+            .filter(this::isWaiting)
             .filter(stream -> !stream.isCurrent || nowNs - stream.lastReadNs >= POLL_INTERVAL_NS)
-            .sorted(
-                Comparator.comparing((ShardStream stream) -> !stream.isLagging)
-                    .thenComparingLong(stream -> stream.lastReadNs))
+            .sorted(Comparator.comparingLong(stream -> stream.lastReadNs))
             .limit(maxCount)
             .toList();
     for (ShardStream stream : selected) {
@@ -232,20 +265,21 @@ public final class BackupClient {
   }
 
   private void writePage(ShardStream stream, BackupPage page) throws IOException {
-    long pageBytes = 0;
     for (byte[] batch : page.batches()) {
       writer.writeBatch(stream.shard, batch);
-      pageBytes += batch.length;
+      copiedBytes.addAndGet(batch.length);
     }
-    copiedBytes.addAndGet(pageBytes);
     stream.isCurrent = page.isComplete();
-    stream.isLagging = pageBytes >= BackupStream.FULL_PAGE_BYTES;
+  }
+
+  /** Returns whether {@code stream} is still needed, and has no read in flight. */
+  private boolean isWaiting(ShardStream stream) {
+    return stream.isOpen && !stream.isReading && !(isCutFixed && stream.isCurrent);
   }
 
   private void keepStreamsAlive() throws IOException {
     long nowNs = connection.getNowNs();
-    List<ShardStream> waiting =
-        streams.stream().filter(stream -> stream.isOpen && !stream.isReading).toList();
+    List<ShardStream> waiting = streams.stream().filter(this::isWaiting).toList();
     if (waiting.stream()
         .anyMatch(stream -> nowNs - stream.lastCommandNs >= KEEP_ALIVE_INTERVAL_NS)) {
       collectReplies(

@@ -9,7 +9,7 @@ import java.util.List;
  * The next write batches of a {@link BackupStream}.
  *
  * @param isComplete whether the batches so far give the shard's exact state at the requested
- *     position, or at the commit position if that is lower
+ *     position or, if there is no cut yet, whether the stream is ready for one
  */
 record BackupPage(List<byte[]> batches, boolean isComplete) implements Message {
   static BackupPage readFrom(ByteReader reader) {

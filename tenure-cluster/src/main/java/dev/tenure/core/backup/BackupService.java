@@ -5,10 +5,9 @@ import dev.tenure.core.admin.AdminRegistry;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.commit.RestoreMarker;
+import dev.tenure.core.environment.Disk;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
-import dev.tenure.core.environment.ProcessResources;
-import dev.tenure.core.environment.ProcessTally;
 import dev.tenure.core.replication.Replica;
 import dev.tenure.core.replication.SnapshotCursor;
 import dev.tenure.core.replication.StateMachine;
@@ -43,11 +42,16 @@ public final class BackupService {
   private final Environment environment;
   private final Supplier<ShardLayout> layouts;
   private final IntFunction<StorageLevel> storageLevels;
-  private final ProcessTally backlogUsage;
+  private final BackupSpools spools;
+  private final Map<Integer, BackupSource> sourcesByShard = new HashMap<>();
   private final Map<Integer, Term> termsByShard = new HashMap<>();
 
   private interface Handler {
     Message handleCommand(Term term, ByteReader arguments);
+  }
+
+  private interface StreamHandler {
+    void handleCommand(BackupSource source, ByteReader arguments, Consumer<AdminResult> callback);
   }
 
   private enum ReplyMode {
@@ -56,15 +60,17 @@ public final class BackupService {
     CONFIRMED
   }
 
+  /** {@code diskBytes} is how much the files on {@code disk} can total. */
   public BackupService(
       Environment environment,
+      Disk disk,
+      long diskBytes,
       Supplier<ShardLayout> layouts,
       IntFunction<StorageLevel> storageLevels) {
     this.storageLevels = storageLevels;
     this.environment = environment;
     this.layouts = layouts;
-    this.backlogUsage = environment.process().createTally(ProcessResources.MemoryUse.BACKUPS);
-    environment.counters().registerGauge("backup.backlog_bytes", backlogUsage::getLocalBytes);
+    this.spools = new BackupSpools(environment, disk, diskBytes);
     environment
         .counters()
         .registerGauge(
@@ -80,25 +86,19 @@ public final class BackupService {
 
   public void registerCommands(AdminRegistry registry) {
     registry.registerCommand(
-        BackupSource.OPEN,
-        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleOpen(input)));
-    registry.registerCommand(
-        BackupSource.READ,
-        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleRead(input)));
+        BackupSource.OPEN, createCommand(ReplyMode.IMMEDIATE, Term::handleOpen));
+    registry.registerCommand(BackupSource.READ, createStreamCommand(BackupSource::handleRead));
     registry.registerCommand(
         BackupSource.PAUSE,
         createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handlePause(input)));
     registry.registerCommand(
-        BackupSource.KEEP_ALIVE,
-        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleKeepAlive(input)));
+        BackupSource.KEEP_ALIVE, createStreamCommand(BackupSource::handleKeepAlive));
     // The confirmation proves that no other leader appended during the pause.
     registry.registerCommand(
         BackupSource.RESUME,
         createCommand(
             ReplyMode.CONFIRMED, (term, input) -> term.source.handleResume(input, layouts.get())));
-    registry.registerCommand(
-        BackupSource.CLOSE,
-        createCommand(ReplyMode.IMMEDIATE, (term, input) -> term.source.handleClose(input)));
+    registry.registerCommand(BackupSource.CLOSE, createStreamCommand(BackupSource::handleClose));
     registry.registerCommand(
         RestoreTarget.INSPECT, createStoreCommand((term, _) -> term.target.getStatus()));
     registry.registerCommand(
@@ -154,6 +154,18 @@ public final class BackupService {
         });
   }
 
+  /** Creates a command that a former leader answers too, while it has the shard's stream. */
+  private AdminCommand createStreamCommand(StreamHandler handler) {
+    return (arguments, callback) -> {
+      BackupSource source = sourcesByShard.get(arguments.readInt());
+      if (source == null || !source.isServing()) {
+        callback.accept(AdminResult.ofNotLeader());
+      } else {
+        handler.handleCommand(source, arguments, callback);
+      }
+    };
+  }
+
   private AdminCommand createCommand(ReplyMode mode, Handler handler) {
     return (arguments, callback) -> {
       Term term = termsByShard.get(arguments.readInt());
@@ -177,15 +189,25 @@ public final class BackupService {
     final BackupSource source;
     final RestoreTarget target;
     final RecoveryTarget recovery;
+    final boolean isRecovering;
     final List<Consumer<AdminResult>> pendingCallbacks = new ArrayList<>();
 
     Term(ReplicatedStore store, PausableReplica replica, int shard, long number) {
       this.replica = replica;
       this.log = store.getLog();
       this.recovery = new RecoveryTarget(log, shard, layouts, number);
-      this.source =
-          new BackupSource(environment, store, replica, backlogUsage, recovery.isFenced());
+      this.isRecovering = recovery.isFenced();
+      this.source = sourcesByShard.computeIfAbsent(shard, _ -> new BackupSource(spools, shard));
+      source.onLeadershipAcquired(store, replica);
       this.target = new RestoreTarget(log, () -> storageLevels.apply(shard));
+    }
+
+    Message handleOpen(ByteReader arguments) {
+      if (isRecovering) {
+        throw new IllegalArgumentException(
+            "its recovery is unfinished; run 'tenure recover' again");
+      }
+      return source.handleOpen(arguments);
     }
 
     void replyAfterConfirmation(AdminResult result, Consumer<AdminResult> callback) {
@@ -204,7 +226,7 @@ public final class BackupService {
 
     void close() {
       replica.close();
-      source.closeStream("the term ended");
+      source.onLeadershipLost();
       pendingCallbacks.forEach(callback -> callback.accept(AdminResult.ofNotLeader()));
       pendingCallbacks.clear();
     }

@@ -1,8 +1,10 @@
 package dev.tenure.core.backup;
 
 import dev.tenure.core.admin.AdminResult;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SortedMap;
 
 /** The blocking operations through which the backup and restore clients reach a cluster. */
@@ -27,6 +29,12 @@ public interface ClusterConnection {
   default Pipeline openPipeline(String name) {
     return argumentsByShard -> runCommand(name, argumentsByShard);
   }
+
+  /**
+   * Sends later commands for the shards in {@code nodesByShard} to those nodes, even if they do not
+   * lead. It replaces the previous call.
+   */
+  void pinShards(Map<Integer, Address> nodesByShard);
 
   void sleepFor(Duration duration);
 

@@ -68,7 +68,13 @@ final class NodeServices implements ReplicationHost.Listener {
             map.policy() == PlacementPolicy.OWNERSHIP,
             config.protocolOptions());
     this.redistribution = new Redistribution(environment, shards);
-    this.backups = new BackupService(environment, shards::getShardLayout, shards::getStorageLevel);
+    this.backups =
+        new BackupService(
+            environment,
+            disk,
+            config.replicationOptions().diskBytes(),
+            shards::getShardLayout,
+            shards::getStorageLevel);
     this.replication = ReplicationHost.create(environment, disk, config.replicationOptions(), this);
     this.placement =
         new PlacementService(

@@ -23,6 +23,7 @@ public final class SnapshotWriter {
 
   private final Disk disk;
   private final Counters counters;
+  private final Consumer<IOException> onFailure;
   private final String name;
   private long sizeBytes;
   private long syncedBytes;
@@ -30,7 +31,14 @@ public final class SnapshotWriter {
   private @Nullable IOException failure;
 
   public SnapshotWriter(Environment environment, Disk disk, int group) {
+    this(environment, disk, group, _ -> {});
+  }
+
+  /** Creates a writer that passes the error that closes it to {@code onFailure}. */
+  public SnapshotWriter(
+      Environment environment, Disk disk, int group, Consumer<IOException> onFailure) {
     this.disk = disk;
+    this.onFailure = onFailure;
     counters = environment.counters();
     name =
         SnapshotFile.NAME_PREFIX
@@ -108,6 +116,7 @@ public final class SnapshotWriter {
         LOG.warn("Cannot write {}: {}", name, result.toString());
         counters.increment("log.snapshot_write_failures");
         abortFile();
+        onFailure.accept(result);
       }
     };
   }

@@ -2,6 +2,7 @@ package dev.tenure.server.cli;
 
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.server.topology.AdminSession;
 import java.time.Duration;
@@ -45,6 +46,11 @@ record SessionConnection(AdminSession session) implements ClusterConnection {
       }
       return results;
     };
+  }
+
+  @Override
+  public void pinShards(Map<Integer, Address> nodesByShard) {
+    session.pinShards(nodesByShard);
   }
 
   @Override

@@ -146,6 +146,11 @@ public final class AdminSession implements AutoCloseable {
     return results;
   }
 
+  /** See {@link AdminClient#pinShards}. */
+  public void pinShards(Map<Integer, Address> nodesByShard) {
+    loop.execute(() -> client.pinShards(nodesByShard));
+  }
+
   @Override
   public void close() {
     loop.close();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.BackupHeader;
 import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.PlacementPolicy;
 import dev.tenure.core.unit.ShardLayout;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,9 @@ class BackupCommandTest {
 
     @Override
     public void sleepFor(Duration duration) {}
+
+    @Override
+    public void pinShards(Map<Integer, Address> nodesByShard) {}
 
     @Override
     public long getNowNs() {

@@ -91,7 +91,7 @@ public final class Stage {
   private static byte @Nullable [] tryLogPlan(
       LeaderTerm leader, AttemptId attempt, Parts parts, Supplier<byte[]> outcome) {
     if (!parts.isWorthStaging()
-        || leader.getLog().isBackupOpen()
+        || leader.getLog().isCutPending()
         || !leader.publications.tryReserveStagedKeys(attempt, parts)) {
       return null;
     } else if (!parts.local.tryHoldAccess(parts.getPlannedDemand(parts.local))) {

@@ -102,7 +102,7 @@ public final class ShardLog {
   private boolean isLazyAppendScheduled;
   private boolean isSliceScheduled;
   private boolean isClosed;
-  private boolean isBackupOpen;
+  private boolean isCutPending;
   private @Nullable Consumer<ContextKey> writeListener;
   private long writeCount;
 
@@ -248,13 +248,13 @@ public final class ShardLog {
     scheduleFlush();
   }
 
-  /** Returns whether a backup is copying this log, and may end it at any entry. */
-  public boolean isBackupOpen() {
-    return isBackupOpen;
+  /** Returns whether a backup is about to fix its cut, which may be at any entry. */
+  public boolean isCutPending() {
+    return isCutPending;
   }
 
-  public void setBackupOpen(boolean isOpen) {
-    isBackupOpen = isOpen;
+  public void setCutPending(boolean isPending) {
+    isCutPending = isPending;
   }
 
   /** Sets the listener that gets the context of each write. It must not write. */

@@ -62,7 +62,7 @@ class BackupPipelineTest {
   @Test
   void slowLeaderDoesNotDelayTheOtherShards() throws IOException {
     SimulatedCluster cluster = startCluster(Bank.class, 3, 1);
-    addLargeAccounts(cluster, 2_000);
+    addLargeAccounts(cluster, 6_000);
     SimulatedNode slowNode = cluster.awaitLeader(0);
     SimulatedNode fastNode =
         cluster.getNodes().stream().filter(node -> node != slowNode).findFirst().orElseThrow();

@@ -106,7 +106,7 @@ class ExportTest {
     cluster.runUntilSettled();
     SimulatedConnection connection = new SimulatedConnection(cluster);
 
-    // While the streams are open no plan is staged, so that the cut need not wait for one.
+    // Just before the pause no plan is staged, so that the cut need not wait for one.
     byte[] backup =
         takeBackup(
             cluster,

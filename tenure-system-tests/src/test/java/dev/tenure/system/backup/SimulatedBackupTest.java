@@ -201,7 +201,7 @@ class SimulatedBackupTest {
   }
 
   @Test
-  void noPlanIsStagedDuringABackup() throws IOException {
+  void plansAreStagedDuringABackupExceptAroundItsCut() throws IOException {
     SimulatedCluster cluster = startCluster(Bank.class, 3, 1);
     TransferLoad load = new TransferLoad(cluster);
     SimulatedConnection connection = new SimulatedConnection(cluster);
@@ -215,7 +215,12 @@ class SimulatedBackupTest {
               assertThat(hasStagedPlan(cluster)).isFalse();
             }
           }
-          return connection.runCommand(name, commands);
+          var results = connection.runCommand(name, commands);
+          if (name.equals("backup-read")) {
+            load.awaitTransfers(50);
+            cluster.runUntil(() -> hasStagedPlan(cluster), "a plan is staged");
+          }
+          return results;
         }));
     cluster.runUntil(() -> hasStagedPlan(cluster), "a plan is staged again");
   }
@@ -364,7 +369,7 @@ class SimulatedBackupTest {
         .getProblems();
   }
 
-  private static void restartWithHeap(SimulatedCluster cluster, long heapBytes) {
+  static void restartWithHeap(SimulatedCluster cluster, long heapBytes) {
     for (SimulatedNode node : cluster.getNodes()) {
       node.setHeapBytes(heapBytes);
       node.restart();

@@ -2,10 +2,12 @@ package dev.tenure.system.backup;
 
 import dev.tenure.core.admin.AdminResult;
 import dev.tenure.core.backup.ClusterConnection;
+import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Message;
 import dev.tenure.testkit.AdminConnection;
 import dev.tenure.testkit.SimulatedCluster;
 import java.time.Duration;
+import java.util.Map;
 import java.util.SortedMap;
 
 /** A process of its own in a simulated cluster. Waiting runs the simulation. */
@@ -26,6 +28,11 @@ final class SimulatedConnection extends AdminConnection {
       public SortedMap<Integer, AdminResult> runCommand(
           String name, SortedMap<Integer, Message> commands) {
         return filter.runCommand(name, commands);
+      }
+
+      @Override
+      public void pinShards(Map<Integer, Address> nodesByShard) {
+        SimulatedConnection.this.pinShards(nodesByShard);
       }
 
       @Override

@@ -73,6 +73,7 @@ public final class AdminClient {
   private final Network network;
   private final RandomGenerator random;
   private final Map<Long, Call> calls = new HashMap<>();
+  private Map<Integer, Address> pinnedNodesByShard = Map.of();
 
   /** Registers the handler of {@link Channel#ADMIN}, so {@code network} must not be a node's. */
   public AdminClient(Scheduler scheduler, Network network, RandomGenerator random) {
@@ -104,6 +105,11 @@ public final class AdminClient {
       Message arguments,
       Duration timeout,
       Consumer<AdminResult> callback) {
+    Address pinnedNode = pinnedNodesByShard.get(shard);
+    if (pinnedNode != null) {
+      sendToNode(pinnedNode, name, arguments, timeout, callback);
+      return;
+    }
     Supplier<Address> resolver =
         () -> {
           router.suspectLeader(shard);
@@ -111,6 +117,11 @@ public final class AdminClient {
         };
     String description = "a leader of " + (shard < 0 ? "the metadata group" : "shard " + shard);
     startCall(new Destination(description, true, resolver), name, arguments, timeout, callback);
+  }
+
+  /** Makes {@link #sendToLeader} use {@code nodesByShard}, for the shards that it has. */
+  public void pinShards(Map<Integer, Address> nodesByShard) {
+    pinnedNodesByShard = nodesByShard;
   }
 
   private void startCall(
