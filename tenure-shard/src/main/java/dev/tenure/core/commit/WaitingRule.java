@@ -5,6 +5,7 @@ import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.access.Wait;
 import dev.tenure.core.environment.Scheduler;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +17,15 @@ import org.jspecify.annotations.Nullable;
  * waits thus point down the ownership order, and cannot form a cycle.
  *
  * <p>A gate has no position in that order, and its holders may wait for anything. So an attempt at
- * a gate gives up each awaited part without a grace, and at once asks for it again, behind the
- * waiter.
+ * a gate gives up each awaited part without a grace, and asks for it again once the gate is open.
  */
 final class WaitingRule {
   /** How much of the plan the attempt may hold. */
   private enum Scope {
     EVERYTHING,
     UP_TO_FRONTIER,
+    /** What it has not given up at a gate, until that opens. */
+    UNAWAITED,
     NOTHING
   }
 
@@ -69,6 +71,8 @@ final class WaitingRule {
         keepQueuePositions();
       }
       return parts.hasPartIn(Part.State.PENDING);
+    } else if (scope == Scope.UNAWAITED) {
+      return isGated();
     }
     Part frontier = findFrontier();
     if (frontier != null) {
@@ -111,13 +115,20 @@ final class WaitingRule {
   }
 
   private boolean isBlockingAtGate() {
-    boolean isGated = false;
-    boolean isBlocking = false;
+    return isGated() && attempt.isPreparing() && hasPart(WaitingRule::isBlocking);
+  }
+
+  private boolean isGated() {
+    return hasPart(part -> part.isGated);
+  }
+
+  private boolean hasPart(Predicate<Part> filter) {
     for (Part part = parts.local; part != null; part = part.next) {
-      isGated |= part.isGated;
-      isBlocking |= isBlocking(part);
+      if (filter.test(part)) {
+        return true;
+      }
     }
-    return isGated && isBlocking && attempt.isPreparing();
+    return false;
   }
 
   private static boolean isBlocking(Part part) {
@@ -135,9 +146,8 @@ final class WaitingRule {
         part.releaseAccess();
       }
     }
-    attempt.listener.onYield();
-    if (attempt.isPreparing() && !isRestricted()) {
-      attempt.requestAccess();
+    if (scope != Scope.NOTHING) {
+      scope = Scope.UNAWAITED;
     }
     attempt.advanceAttempt();
   }

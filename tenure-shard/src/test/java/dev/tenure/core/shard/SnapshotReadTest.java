@@ -345,6 +345,27 @@ class SnapshotReadTest extends LargeReadScenario {
   }
 
   @Test
+  void writersAtOneGateDoNotTakeTurnsAtAUnitThatBothNeed() {
+    ContextKey shared = cluster.createContext(2, 5);
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(1);
+    Script script = run -> run.addBelowLimit(second, 0, 9) + run.incrementField(shared, 0);
+    Call writer = cluster.submitEvent(1, script);
+    // A reader of the unit is not handed down to its shard, and so keeps asking for it.
+    Call other =
+        cluster.submitEvent(3, run -> run.addBelowLimit(second, 0, 9) + run.readField(shared, 0));
+    cluster.clock.runFor(80);
+    notices.deliverMessages();
+
+    assertThat(read.awaitResult()).isEqualTo("[1, 0]");
+    assertThat(writer.awaitResult()).isEqualTo("1");
+    other.awaitResult();
+    assertThat(cluster.getCount("gate.yields")).isOne();
+    assertThat(cluster.getCount("event.escalations")).isZero();
+  }
+
+  @Test
   void readTakesNoAccessWhileItsGatesDelayManyWriters() {
     Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
     Call read = createRead(LARGE_FIELD_COUNT, readBoth).setTimeoutMs(3_000);
