@@ -3,6 +3,7 @@ package dev.tenure.core.access;
 import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.store.RowCursor;
 import dev.tenure.core.store.UnitStore;
+import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.Claim;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
@@ -208,6 +209,22 @@ public final class GuardValidator {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether {@code claims} take escrow, and a unit that they only read has changed. The
+   * bounds of that escrow may then derive from an outdated limit.
+   */
+  public boolean hasOutdatedBounds(ContextClaims claims) {
+    boolean hasBounds = false;
+    boolean hasStaleRead = false;
+    selectRow(claims.context());
+    for (claim.moveTo(claims); claim.advance(); ) {
+      hasBounds |= claim.getMode() == AccessMode.ESCROW;
+      hasStaleRead |=
+          claim.getMode() == AccessMode.SHARED && !claim.isRange() && !isUnitValid(claims);
+    }
+    return hasBounds && hasStaleRead;
   }
 
   /**

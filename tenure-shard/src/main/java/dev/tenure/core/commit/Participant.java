@@ -339,7 +339,10 @@ public final class Participant {
         return;
       }
       Wait wait = acquisition.getWait();
-      if (wait != null) {
+      if (wait != null && hasOutdatedBounds()) {
+        acquisition.releaseAccess();
+        answerStale(leader.units.validateClaims(demand, /* isHeld= */ false, false));
+      } else if (wait != null) {
         hasQueued = true;
         sendAnswer(new Waiting(attemptId, sequence, wait));
       } else if (SlicedValidation.isNeeded(demand, leader.borrowCursor())) {
@@ -350,29 +353,45 @@ public final class Participant {
     }
 
     void answerPrepare(List<Correction> corrections) {
-      if (acquisition.isTurnedBack() || !corrections.isEmpty()) {
-        if (demand.rank() == Demand.SHARED_RANK
-            && ((sequence == 1 && !hasQueued)
-                || demand.contexts().stream()
-                    .anyMatch(leader.getAccessTable().getValidator()::isOutdatedBySplit))) {
-          // The outdated bounds of a first plan's escrow would block valid plans for a round trip.
-          // One that has queued keeps its turn, or a backlog would pass through each queue twice.
-          acquisition.releaseAccess();
-        }
-        List<Correction> sent = limitSize(corrections);
-        // The answer is retained for resends until the next plan, and nothing reserves its memory.
-        Stale retained =
-            new Stale(attemptId, sequence, sent.stream().map(Correction::omitLargeValue).toList());
-        if (sent.stream().anyMatch(Correction::isDeparture)) {
-          // Until a move has committed, the next plan would find the context nowhere.
-          sendAfterCommit(retained);
-        } else {
-          sendAnswer(new Stale(attemptId, sequence, sent));
-          answer = retained;
-        }
+      if (!acquisition.isTurnedBack() && corrections.isEmpty()) {
+        grantAccess();
         return;
       }
-      grantAccess();
+      // A plan that has queued keeps its turn, or a backlog would pass through each queue twice.
+      if (demand.rank() == Demand.SHARED_RANK
+          && ((sequence == 1 && !hasQueued)
+              || hasOutdatedBounds()
+              || demand.contexts().stream()
+                  .anyMatch(leader.getAccessTable().getValidator()::isOutdatedBySplit))) {
+        acquisition.releaseAccess();
+      }
+      answerStale(corrections);
+    }
+
+    /**
+     * Returns whether this is a first plan whose escrow may have the bounds of an outdated limit.
+     * It would wait for valid plans or block them, and so make an idle counter seem contended.
+     */
+    boolean hasOutdatedBounds() {
+      return sequence == 1
+          && demand.rank() == Demand.SHARED_RANK
+          && !SlicedValidation.isNeeded(demand, leader.borrowCursor())
+          && demand.contexts().stream()
+              .anyMatch(leader.getAccessTable().getValidator()::hasOutdatedBounds);
+    }
+
+    void answerStale(List<Correction> corrections) {
+      List<Correction> sent = limitSize(corrections);
+      // The answer is retained for resends until the next plan, and nothing reserves its memory.
+      Stale retained =
+          new Stale(attemptId, sequence, sent.stream().map(Correction::omitLargeValue).toList());
+      if (sent.stream().anyMatch(Correction::isDeparture)) {
+        // Until a move has committed, the next plan would find the context nowhere.
+        sendAfterCommit(retained);
+      } else {
+        sendAnswer(new Stale(attemptId, sequence, sent));
+        answer = retained;
+      }
     }
 
     Granted createAnswer(GrantId grantId) {

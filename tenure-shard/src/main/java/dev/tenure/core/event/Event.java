@@ -184,7 +184,6 @@ final class Event implements AttemptListener, RunningEvent {
       } else {
         confirmPlan(this::endConfirmedEvent);
       }
-      proposals.recordReads();
     } else if (proposals.isAtStepLimit() && planner.raiseStepBudget()) {
       restartEvent();
     } else {
@@ -289,6 +288,7 @@ final class Event implements AttemptListener, RunningEvent {
       }
       return;
     }
+    proposals.recordReads();
     attempts.rankIfLarge(plan);
     // An attempt that may hold access must not make others wait for a window too.
     boolean mayHoldAccess =
@@ -308,6 +308,7 @@ final class Event implements AttemptListener, RunningEvent {
   /** An overloaded shard is spared a plan that a move or a split has probably made stale. */
   void resumeDeferredPlan() {
     if (plannedChangeCount == events.nodeState.getPlacementChangeCount()) {
+      proposals.substituteNewCopies();
       submitPlan();
     } else {
       deferral = null;

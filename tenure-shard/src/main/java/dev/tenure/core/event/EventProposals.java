@@ -31,6 +31,8 @@ final class EventProposals {
   /** False if {@link StandingAccess} has found no remote part that only reads and has no copies. */
   private boolean hasUncopiedPart;
 
+  private boolean hasRecordedReads;
+
   EventProposals(EventCoordinator events, EventSpec spec, Event event) {
     this.events = events;
     this.leader = events.leader;
@@ -130,10 +132,22 @@ final class EventProposals {
         && leader.isEnabled(Feature.PARALLEL_COMMIT);
   }
 
-  /** Counts the remote reads of the validated plan toward standing copies. */
+  /**
+   * Counts the remote reads of the event's first plan toward standing copies. In a burst, their
+   * validation comes only after all that queues at the shard which the copies would relieve.
+   */
   void recordReads() {
-    if (hasUncopiedPart) {
+    if (hasUncopiedPart && !hasRecordedReads) {
+      hasRecordedReads = true;
       events.standingAccess.recordReads(getPlan());
+    }
+  }
+
+  /** Uses the standing copies that have been committed since the current plan was built. */
+  void substituteNewCopies() {
+    RunResult.Planned run = getCurrent().findRun();
+    if (hasUncopiedPart && run != null && !event.hasRank()) {
+      proposal = Proposal.ofRun(buildPlan(run.footprint(), /* mayUseCopies= */ true), run);
     }
   }
 

@@ -138,9 +138,7 @@ final class StandingAccess {
     return hasUncopiedPart;
   }
 
-  /**
-   * Counts the remote reads of a validated plan, and asks for standing access to the frequent ones.
-   */
+  /** Counts the remote reads of {@code plan}, and asks for standing access to the frequent ones. */
   void recordReads(Plan plan) {
     List<ContextClaims> contexts = plan.contexts();
     for (int index = 0; index < contexts.size() && isEligible(contexts); index++) {

@@ -194,14 +194,15 @@ class HotUnitTest {
     for (int index = 1; index < ProtocolOptions.DEFAULT.standingReadThreshold(); index++) {
       readHotFromStudent().awaitResult();
     }
+    Gate grantRequest = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
     Call lastRead = readHotFromStudent();
     cluster.clock.runFor(1);
-    Gate grantRequest = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
-    lastRead.awaitResult();
     cluster.submitEvent(1, run -> run.incrementField(hot, 0)).awaitResult();
     grantRequest.deliverMessages();
+    lastRead.awaitResult();
     cluster.clock.runFor(10);
 
+    assertThat(cluster.getCount("standing.grants")).isZero();
     assertThat(readHotFromStudent().awaitResult()).isEqualTo("1");
   }
 

@@ -1,0 +1,44 @@
+# Bursts on one owner
+
+[An earlier entry](contended-code-shapes.md#bursts) said that in `batch_jobs` and `cohort_bursts` the protocol does little more than it must, and that the owner needs a cheaper prepare. **That was wrong.**
+The slow requests waited for mechanisms that the burst had triggered by mistake, often while the owner's loop was 60 to 85% busy.
+
+## Method
+The real code ran on 40 simulated nodes of one loop. A loop was charged 10 µs for a message between shards, 45 µs for a run and 12 µs for a socket write, with iterations of at least 1.5 ms and syncs of 0.8 ms.
+Each request's states, waits and corrections were logged. The traces have a quarter of the students, at the full rate; `batch_jobs` has a job every 1.5 s.
+It gave a p99 of 342 ms for `batch_jobs`, against 303 ms on real nodes. Runs differ by up to a third, since the import's timing is not fixed. Each figure is one run.
+
+## 1. An outdated limit looked like contention
+A job raises a section's capacity, and then fills it. Each node's first plans still have the old capacity, so their escrow has the old bound. They waited for the valid holders, or, having queued behind the change, kept their access and blocked them.
+One such wait marks the counter, and all its events were then handed down. No hand-down corrects the sender's cache, so the owner could not reuse their runs.
+
+A first plan that has escrow on a context, and has read an outdated value there, now neither waits nor keeps its access. Later plans do both, so nothing starves.
+
+| `batch_jobs`, simulated | p99 | worst second | hand-downs |
+| --- | --- | --- | --- |
+| before | 342 | 442 | 13,035 |
+| only the slots of part 2 | 159 | 252 | 9,983 |
+| no hand-down at all, for comparison | 58 | 98 | 0 |
+| **only this rule** | 50 | 79 | |
+| both | 66 | 104 | 912 |
+
+## 2. A decided hand-down kept its slot
+A busy loop shrinks the window of handed-down events to 16, and each kept its slot for the replication round after its decision. So they got about 2,000 starts a second, and prepares got the rest of the loop.
+Their carried grants were awaited while they queued, and were given up, so each then needed a prepare and kept its slot for longer. That state lasted after the burst. A decided event now leaves the window.
+
+## 3. Every first event needed the root's shard
+Each write reads a flag of the university. A shard asks for standing access after 32 reads, but counted them only once they were validated, behind all other shards' first events.
+Plans that were deferred meanwhile still went to the root's shard, long after the copy had arrived.
+
+| `cohort_bursts`, simulated | p99 | first second |
+| --- | --- | --- |
+| before | 1,137 | 633 |
+| the slots of part 2 | 161 | 165 |
+| and a deferred plan uses new copies | 88 | 93 |
+| **and reads count when they are planned** | 59 | 64 |
+
+The request for a copy validates the value, so counting a stale read costs at most one failed prepare in 32 events.
+Simulated `last_seats` had a p99 of 31 ms before and 29 ms after.
+
+## Tests
+`BurstOnsetTest`.
