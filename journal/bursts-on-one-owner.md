@@ -40,5 +40,13 @@ Plans that were deferred meanwhile still went to the root's shard, long after th
 The request for a copy validates the value, so counting a stale read costs at most one failed prepare in 32 events.
 Simulated `last_seats` had a p99 of 31 ms before and 29 ms after.
 
+## 4. A gathering took the hot quota along
+At full size, two swaps between departments waited at a section that was filling. Their gathering moved everything that the plan wrote on both shards, and so the busiest department's quota, to the university's shard.
+The move also marked the quota for 4 s. Each of the department's events was then handed there, and needed three shards. The next job, which has no contention at all, had a p99 of 407 ms.
+Under `scatter` one simulated `administration` refused 17,272 requests after a single gathered context, with no loop over 71% busy in the first second of that.
+
+A gathering now takes along only what the plan writes exclusively, and its mark applies only to such plans. A counter that is itself the obstacle still moves.
+Simulated `last_seats` under `scatter` had a p99 of 215 ms before and 230 ms after, on 20 nodes.
+
 ## Tests
-`BurstOnsetTest`.
+`BurstOnsetTest`, and `GatheringTest` for part 4.

@@ -4,6 +4,7 @@ import dev.tenure.core.access.Acquisition;
 import dev.tenure.core.access.Demand;
 import dev.tenure.core.access.OwnershipOrder;
 import dev.tenure.core.codec.ByteWriter;
+import dev.tenure.core.unit.AccessMode;
 import dev.tenure.core.unit.ClaimCodec.EffectTag;
 import dev.tenure.core.unit.ClaimCodec.GuardTag;
 import dev.tenure.core.unit.ClaimCursor;
@@ -44,6 +45,16 @@ public record Plan(List<ContextClaims> contexts, boolean hasEffect, long timeUs)
   /** Returns whether waiting for its contexts one after another would block others for too long. */
   public boolean isLarge() {
     return contexts.size() >= MIN_LARGE_CONTEXTS;
+  }
+
+  /** Returns whether {@code claims} write more than additions, which need no turn. */
+  public static boolean hasExclusiveClaim(ContextClaims claims, ClaimCursor cursor) {
+    for (cursor.moveTo(claims); cursor.advanceToUpdate(); ) {
+      if (cursor.getMode() == AccessMode.EXCLUSIVE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether it has too many contexts for one task to make several passes over them. */

@@ -59,7 +59,8 @@ public final class ContendedUnits {
 
   /**
    * Returns the earliest context in ownership order on which {@code plan} claims a marked unit.
-   * Every plan claims the header, so a mark on that applies only to the context's writers.
+   * Every plan claims the header, so a mark on that applies only to the context's exclusive
+   * writers.
    *
    * <p>A published key counts only if no other unit is marked, because the attempts of any one
    * coordinator share it.
@@ -74,7 +75,8 @@ public final class ContendedUnits {
       }
       if (SystemContexts.isPublication(claims.context())) {
         publication = publication == null ? claims : publication;
-      } else if ((claims.hasEffect() || !Arrays.equals(mark.key(), UnitKeys.HEADER))
+      } else if ((!Arrays.equals(mark.key(), UnitKeys.HEADER)
+              || Plan.hasExclusiveClaim(claims, leader.borrowCursor()))
           && leader.borrowCursor().moveTo(claims).advanceTo(mark.key())) {
         return claims;
       }

@@ -3,6 +3,7 @@ package dev.tenure.core.relocation;
 import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.commit.Fetcher;
 import dev.tenure.core.commit.LeaderTerm;
+import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardMessage.Gather;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.execution.Displacement;
@@ -161,7 +162,10 @@ final class Gathering {
     }
   }
 
-  /** Returns, in ownership order, the obstacle and what else the plan writes on {@code shard}. */
+  /**
+   * Returns, in ownership order, the obstacle and what else the plan writes exclusively on {@code
+   * shard}. A counter under escrow delays nobody, and its other events need it where it is.
+   */
   private List<ContextKey> listWrittenContexts(Obstacle obstacle, int shard) {
     List<ContextKey> contexts = new ArrayList<>();
     for (ContextClaims claims : obstacle.plan().contexts()) {
@@ -170,7 +174,8 @@ final class Gathering {
           && claims.level() > 0
           && (context.equals(obstacle.context())
               || context.equals(obstacle.anchor())
-              || (claims.hasEffect() && !context.equals(obstacle.routingContext())))) {
+              || (Plan.hasExclusiveClaim(claims, leader.borrowCursor())
+                  && !context.equals(obstacle.routingContext())))) {
         contexts.add(context);
       }
     }

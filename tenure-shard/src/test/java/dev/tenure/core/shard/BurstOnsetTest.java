@@ -22,8 +22,6 @@ class BurstOnsetTest {
   private final ScriptedCluster cluster = new ScriptedCluster(128, ProtocolOptions.DEFAULT);
 
   private final ContextKey hot = cluster.createContext(1, 1);
-  private final Script addBelowLimit =
-      run -> run.addBelowLimit(hot, COUNT_FIELD, run.readField(hot, LIMIT_FIELD));
 
   @AfterEach
   void assertNothingLeaked() {
@@ -35,9 +33,9 @@ class BurstOnsetTest {
     cacheLimit(10);
     cluster.submitEvent(1, run -> run.assignField(hot, LIMIT_FIELD, 1_000)).awaitResult();
     Gate notices = cluster.holdMessages(2, 1, ShardMessage.Commit.class);
-    submitEvents(2, 12, addBelowLimit).forEach(Call::awaitResult);
+    submitEvents(2, 12, this::addBelowLimit).forEach(Call::awaitResult);
 
-    cluster.submitEvent(0, addBelowLimit).awaitResult();
+    cluster.submitEvent(0, this::addBelowLimit).awaitResult();
     notices.deliverMessages();
 
     assertThat(cluster.getCount("admission.hand_downs")).isZero();
@@ -49,13 +47,13 @@ class BurstOnsetTest {
     cacheLimit(10);
     Gate notice = cluster.holdMessages(3, 1, ShardMessage.Commit.class);
     cluster.submitEvent(3, run -> run.assignField(hot, LIMIT_FIELD, 1_000)).awaitResult();
-    Call outdated = cluster.submitEvent(0, addBelowLimit);
+    Call outdated = cluster.submitEvent(0, this::addBelowLimit);
     cluster.clock.runFor(2);
     Gate answer = cluster.holdMessages(1, 0, ShardMessage.Stale.class);
     notice.deliverMessages();
     cluster.clock.runFor(2);
 
-    submitEvents(2, 12, addBelowLimit).forEach(Call::awaitResult);
+    submitEvents(2, 12, this::addBelowLimit).forEach(Call::awaitResult);
     answer.deliverMessages();
     outdated.awaitResult();
 
@@ -89,6 +87,10 @@ class BurstOnsetTest {
     calls.forEach(Call::awaitResult);
 
     assertThat(cluster.getCount("standing.reads")).isPositive();
+  }
+
+  private long addBelowLimit(ScriptedRun run) {
+    return run.addBelowLimit(hot, COUNT_FIELD, run.readField(hot, LIMIT_FIELD));
   }
 
   /** Sets the limit, and puts it in the cache of shard 0. */

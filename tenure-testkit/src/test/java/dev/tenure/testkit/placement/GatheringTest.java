@@ -53,6 +53,7 @@ class GatheringTest {
     final Map<Long, String> callersByNumber = new TreeMap<>();
     final List<Sequence> members = new ArrayList<>();
     long count;
+    long visitCount;
 
     Sequence(String id) {
       this.id = id;
@@ -108,6 +109,16 @@ class GatheringTest {
 
     public long takeBothNumbers(Sequence caller) {
       return ++caller.count + takeNumbers();
+    }
+
+    public long takeNumbersAndCount(Sequence caller, Sequence total) {
+      total.count++;
+      return takeBothNumbers(caller);
+    }
+
+    public void addToFirst(Sequence caller) {
+      caller.count++;
+      first.visitCount++;
     }
 
     public long takeNumberAndReadEntry(Sequence caller) {
@@ -253,6 +264,42 @@ class GatheringTest {
                     .submit(ISSUER, Issuer::takeNumber, getCaller(index), index % 2 == 0));
 
     assertHomeShards(cluster, FIRST_SHARD, SECOND_SHARD);
+  }
+
+  @Test
+  void counterThatTheEventsOnlyAddToStaysWhereItIs() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    Ref<Sequence> total = Ref.of(Sequence.class, "c0");
+    moveContext(cluster, total, SECOND_SHARD);
+
+    runEvents(
+        cluster,
+        500,
+        Duration.ofMillis(1),
+        index ->
+            cluster
+                .getClient()
+                .submit(
+                    ISSUER, Issuer::takeNumbersAndCount, getCaller(1 + index % 100), getCaller(0)));
+
+    assertHomeShards(cluster, ISSUER_SHARD, ISSUER_SHARD);
+    assertThat(cluster.findHomeShard(total)).isEqualTo(SECOND_SHARD);
+  }
+
+  @Test
+  void additionToAGatheredSequenceIsNotHandedDown() {
+    SimulatedCluster cluster = startCluster(_ -> {});
+    gatherSequences(cluster);
+    cluster.runUntilSettled();
+    long previousCount = cluster.getCounters().get("admission.hand_downs");
+
+    for (int shard = 0; shard < cluster.getShardCount(); shard++) {
+      cluster
+          .getClient()
+          .call(ISSUER, Issuer::addToFirst, listCallersOnShard(cluster, shard).getFirst());
+    }
+
+    assertThat(cluster.getCounters().get("admission.hand_downs")).isEqualTo(previousCount);
   }
 
   @Test
