@@ -11,14 +11,14 @@ No cost shows. The small gain goes with less steal, and is not attributed to a c
 
 One run of c5bda908 on another idle machine of 32 cores, with syncs of 0.55 ms, also refused nothing and passed the checker. Its worst second had a p99 of 7.3 ms.
 
-## Under contention: no result
+## Under contention
 
-`last_seats` for 10 s, in the same way, on a host that took cores away. Three of six runs exceeded a timeout of 120 s: two of 3c12e536, and one of c5bda908. The others passed the checker.
+`last_seats` for 10 s, in the same way. Every history passed the checker, and nothing was refused after the warm-up.
 
-| commit | p99, ms | refused in the warm-up; afterwards | steal, cores |
-| --- | --- | --- | --- |
-| 3c12e536 | 43 | 1,235; 0 | 0.6 |
-| c5bda908 | 46 | 56; 0 | 0.9 |
-| c5bda908 | 307 | 24,331; 385 | 3.0 |
+| commit | p50, ms | p99, ms | worst second, ms | CPU for a request, µs | refused in the warm-up | steal, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3c12e536 | 15.9, 12.7, 12.6 | 35.8, 33.4, 28.7 | 42, 45, 48 | 1,117, 1,144, 1,157 | 0, 0, 70 | 0.7, 0.1, 0.0 |
+| bd5e4ed9 | 13.4, 12.8, 13.5 | 32.3, 35.2, 32.4 | 41, 62, 48 | 1,146, 1,172, 1,160 | 0, 0, 33 | 0.1, 0.0, 0.2 |
 
-A regression is neither shown nor excluded. A handed run that assumes a counter reads without its page since bb50ba07, so repeat this on a quiet host.
+The ranges overlap, so no cost shows here either, although a handed run that assumes a counter reads without its page since bb50ba07.
+An earlier series gave no result: its host took up to 3 cores, and three of six runs timed out. One run of c5bda908 refused 24,716 there.
