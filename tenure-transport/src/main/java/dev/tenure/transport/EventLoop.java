@@ -48,7 +48,9 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   private final boolean isPaced;
   private final NettyLoop nettyLoop;
   private @Nullable StallProbe stallProbe;
-  private @Nullable Runnable inputSliceTask;
+
+  /** Whether the input tasks are the output of other loops. */
+  private boolean isIoLoop;
 
   /** When the current slice of this iteration's input ends, once it has had any. */
   private long inputSliceEndNs;
@@ -141,11 +143,6 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public void setInputSliceTask(Runnable task) {
-    inputSliceTask = task;
-  }
-
-  @Override
   public void runBeforeFlush(Runnable task) {
     beforeFlushTasks.add(task);
   }
@@ -196,8 +193,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
    */
   EventLoop createIoLoop(String threadName) {
     EventLoop created = new EventLoop(threadName, this::reportFailure);
-    // The other loops' heartbeats must not wait for a long batch of input.
-    created.inputSliceTask = created::runInputTasks;
+    created.isIoLoop = true;
     ioLoop = created;
     return created;
   }
@@ -243,8 +239,10 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     if (hasInput && nowNs - inputSliceEndNs < 0) {
       return;
     }
-    if (hasInput && inputSliceTask != null) {
-      runGuarded(inputSliceTask);
+    if (hasInput) {
+      if (isIoLoop) {
+        runInputTasks();
+      }
       flushOutput();
     }
     hasInput = true;

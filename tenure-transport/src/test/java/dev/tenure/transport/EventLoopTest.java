@@ -46,13 +46,13 @@ class EventLoopTest {
   @Test
   void flushesBetweenTheSlicesOfALongInput() throws InterruptedException {
     loop.execute(() -> {
-      loop.setInputSliceTask(() -> loop.runBeforeFlush(() -> events.add("flush")));
       loop.executeAsInput(() -> {
         long startNs = loop.getNowNs();
         while (loop.getNowNs() - startNs < EventLoop.MAX_INPUT_SLICE_NS) {
           Thread.onSpinWait();
         }
         events.add("first input");
+        loop.runBeforeFlush(() -> events.add("flush"));
       });
       loop.executeAsInput(() -> events.add("second input"));
     });

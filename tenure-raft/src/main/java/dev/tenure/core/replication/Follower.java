@@ -37,8 +37,8 @@ final class Follower {
   private final RaftGroup group;
   private final ReplicaLog log;
   private final Address leaderAddress;
+  private final MemberTimeout leaderTimeout;
   private Mode mode = Mode.ACTIVE;
-  private int silentTicks;
   private boolean isCaughtUp;
 
   /** The index up to which the log is known to equal the leader's. */
@@ -53,6 +53,7 @@ final class Follower {
     this.group = group;
     this.log = group.log;
     this.leaderAddress = leaderAddress;
+    leaderTimeout = new MemberTimeout(group.host, leaderAddress);
   }
 
   Address getLeaderAddress() {
@@ -67,14 +68,16 @@ final class Follower {
   void onTick(boolean isSlowTick) {
     if (group.host.isReceivingFrom(leaderAddress)) {
       // The heartbeats are queued behind that data, and the leader gets no other sign of life.
-      silentTicks = 0;
+      leaderTimeout.recordMessage();
       sendReply();
       return;
     }
     if (mode == Mode.IDLE && !isSlowTick) {
       return;
     }
-    if (++silentTicks >= Ticks.SILENCE_TIMEOUT + group.host.timeoutExtension().getTicks()) {
+    leaderTimeout.onTick();
+    // Whoever has woken the group has waited for the leader already.
+    if (leaderTimeout.hasExpired(Ticks.SILENCE_TIMEOUT - (mode == Mode.WAKING ? 1 : 0))) {
       group.host.incrementCounter("replication.leader_timeouts");
       group.abandonLeader();
     } else if (mode == Mode.WAKING) {
@@ -85,18 +88,18 @@ final class Follower {
     }
   }
 
-  /** Returns to the timeout of an active group, of which one tick counts as elapsed. */
+  /** Returns to the timeout of an active group. */
   void suspectLeader() {
     if (mode == Mode.IDLE) {
       group.host.incrementCounter("replication.idle_groups_woken");
       mode = Mode.WAKING;
-      silentTicks = 1;
+      leaderTimeout.recordMessage();
       group.sendMessage(leaderAddress, new WakeUp());
     }
   }
 
   void handleAppend(Append append) {
-    silentTicks = 0;
+    leaderTimeout.recordMessage();
     mode = append.isIdle() ? Mode.IDLE : Mode.ACTIVE;
     round = Math.max(round, append.round());
     long index = append.previous().index();
@@ -126,7 +129,7 @@ final class Follower {
   }
 
   void handleSnapshotChunk(SnapshotChunk chunk) {
-    silentTicks = 0;
+    leaderTimeout.recordMessage();
     if (receiver == null || receiver.getTransferId() < chunk.transferId()) {
       abortTransfer();
       receiver =
@@ -136,7 +139,7 @@ final class Follower {
   }
 
   void handleSnapshotProbe(SnapshotProbe probe) {
-    silentTicks = 0;
+    leaderTimeout.recordMessage();
     if (receiver != null && receiver.hasFailed()) {
       receiver = null;
     }

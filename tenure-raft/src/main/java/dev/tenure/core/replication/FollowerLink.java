@@ -29,6 +29,7 @@ final class FollowerLink {
   private final EntryCache entries;
   private final EntrySpool spool;
   private final Address address;
+  private final MemberTimeout timeout;
 
   /** The entries of the next append. It is empty between two calls. */
   private final List<Entry> batch = new ArrayList<>();
@@ -55,7 +56,6 @@ final class FollowerLink {
   private long acknowledgedRound;
   private boolean isBinding = true;
   private boolean isRecovering;
-  private int silentTicks;
   private DiskHealth diskHealth = DiskHealth.HEALTHY;
   private @Nullable SnapshotSender transfer;
 
@@ -65,6 +65,7 @@ final class FollowerLink {
     this.entries = group.log.getEntries();
     spool = new EntrySpool(group, this::sendPending);
     this.address = address;
+    timeout = new MemberTimeout(group.host, address);
     sentIndex = entries.getLastIndex();
     windowStartIndex = sentIndex;
   }
@@ -92,7 +93,7 @@ final class FollowerLink {
   }
 
   boolean hasRepliedSinceTick() {
-    return silentTicks == 0;
+    return timeout.getSilentTicks() == 0;
   }
 
   /** Keeps the entries up to {@code index}, unless another snapshot would be cheaper. */
@@ -114,7 +115,7 @@ final class FollowerLink {
   /** Returns whether the follower can be expected to contribute to a majority. */
   boolean isAvailable() {
     return isBinding
-        && silentTicks < Ticks.QUORUM_TIMEOUT + group.host.timeoutExtension().getTicks()
+        && !timeout.hasExpired(Ticks.QUORUM_TIMEOUT)
         && diskHealth != DiskHealth.FAILED;
   }
 
@@ -122,7 +123,7 @@ final class FollowerLink {
   boolean isCaughtUp() {
     return isBinding
         && !isRecovering
-        && silentTicks < Ticks.SILENCE_TIMEOUT - 1
+        && timeout.getSilentTicks() < Ticks.SILENCE_TIMEOUT - 1
         && diskHealth == DiskHealth.HEALTHY
         && transfer == null
         && matchIndex >= Math.max(windowStartIndex, 1)
@@ -141,10 +142,13 @@ final class FollowerLink {
 
   void onTick() {
     // The replies of a node whose data is still arriving are queued behind that data.
-    silentTicks = group.host.isReceivingFrom(address) ? 1 : silentTicks + 1;
+    if (group.host.isReceivingFrom(address)) {
+      timeout.recordMessage();
+    }
+    timeout.onTick();
     hasRewoundSinceTick = false;
     diskHealth = group.host.peers().getDiskHealth(address);
-    boolean isLost = silentTicks >= Ticks.TRANSFER_TIMEOUT || diskHealth == DiskHealth.FAILED;
+    boolean isLost = timeout.hasExpired(Ticks.TRANSFER_TIMEOUT) || diskHealth == DiskHealth.FAILED;
     if (transfer == null) {
       if (isLost
           || (spool.isEmpty()
@@ -165,7 +169,7 @@ final class FollowerLink {
   }
 
   void handleReply(RaftMessage message) {
-    silentTicks = 0;
+    timeout.recordMessage();
     switch (message) {
       case AppendReply reply -> handleAppendReply(reply);
       case AppendRejection rejection when transfer == null -> handleRejection(rejection);
@@ -181,7 +185,7 @@ final class FollowerLink {
     return sentIndex < getLastSendableIndex()
         && sentIndex >= spool.getBaseIndex()
         && transfer == null
-        && silentTicks < Ticks.QUORUM_TIMEOUT
+        && timeout.getSilentTicks() < Ticks.QUORUM_TIMEOUT
         && diskHealth != DiskHealth.FAILED
         && (isProbing
             ? sentIndex == windowStartIndex

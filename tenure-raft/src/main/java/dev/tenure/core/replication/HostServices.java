@@ -21,11 +21,9 @@ record HostServices(
     return environment.network().getLocalAddress();
   }
 
-  /**
-   * Returns whether the heartbeats of {@code sender} wait behind its large message or its input.
-   */
+  /** Returns whether the heartbeats of {@code sender} wait behind its large message. */
   boolean isReceivingFrom(Address sender) {
-    return environment.network().isReceivingFrom(sender) || peers.isBusy(sender);
+    return environment.network().isReceivingFrom(sender);
   }
 
   /** Returns the sum of {@code size} over all replicas of this loop. */

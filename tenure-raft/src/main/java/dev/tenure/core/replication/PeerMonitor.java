@@ -27,7 +27,6 @@ final class PeerMonitor {
     long uptimeSlowTicks;
     long stallExpirySlowTicks;
     boolean isStopping;
-    boolean isBusy;
     DiskHealth diskHealth = DiskHealth.HEALTHY;
   }
 
@@ -82,29 +81,6 @@ final class PeerMonitor {
     }
   }
 
-  void announceBusy() {
-    Envelope notice = new Envelope(0, 0, new RaftMessage.Busy());
-    peers.keySet().forEach(address -> network.send(address, Channel.REPLICATION, notice));
-  }
-
-  void handleBusy(Address sender) {
-    Peer peer = peers.get(sender);
-    if (peer != null) {
-      peer.silentSlowTicks = 0;
-      peer.isBusy = true;
-    }
-  }
-
-  /** Returns whether {@code address} has announced since the last tick that it is busy. */
-  boolean isBusy(Address address) {
-    Peer peer = peers.get(address);
-    return peer != null && peer.isBusy;
-  }
-
-  void forgetBusyPeers() {
-    peers.values().forEach(peer -> peer.isBusy = false);
-  }
-
   void handleHeartbeat(Address sender, RaftMessage.Heartbeat heartbeat) {
     Peer peer = peers.get(sender);
     if (peer != null) {
@@ -124,6 +100,12 @@ final class PeerMonitor {
   DiskHealth getDiskHealth(Address address) {
     Peer peer = peers.get(address);
     return peer == null ? DiskHealth.HEALTHY : peer.diskHealth;
+  }
+
+  /** Returns the number of slow ticks that {@code address} has reported to have run. */
+  long getUptimeSlowTicks(Address address) {
+    Peer peer = peers.get(address);
+    return peer == null ? 0 : peer.uptimeSlowTicks;
   }
 
   /** A slow disk counts as healthy at the start of each sync, so one report says too little. */

@@ -73,7 +73,6 @@ final class RaftHost implements ReplicationHost {
           "cannot read the data directory: " + failure.getMessage(), failure);
     }
     environment.network().registerHandler(Channel.REPLICATION, this::handleMessage);
-    environment.scheduler().setInputSliceTask(peers::announceBusy);
     registerGauge("replication.leaderless_replicas", ReplicaMonitor::isLeaderless);
     registerGauge("replication.lagging_replicas", ReplicaMonitor::isLagging);
     registerGauge("replication.under_replicated_shards", ReplicaMonitor::lacksVoter);
@@ -284,7 +283,7 @@ final class RaftHost implements ReplicationHost {
     if (envelope.body() instanceof Heartbeat heartbeat) {
       peers.handleHeartbeat(sender, heartbeat);
     } else if (envelope.body() instanceof RaftMessage.Busy) {
-      peers.handleBusy(sender);
+      // Its arrival has told the failure detector all that it says.
     } else if (envelope.body() instanceof AbsentLoopQuery(long nonce, Address loop)) {
       if (loop.loop() >= environment.process().getLoopCount()) {
         sendWithoutReplica(
@@ -317,7 +316,6 @@ final class RaftHost implements ReplicationHost {
                   .recordTick(environment.scheduler().getNowNs() - dueNs, isSlowTick);
               peers.onTick(isSlowTick, getServices().sharedLog().getHealth());
               List.copyOf(groups.values()).forEach(replica -> replica.onTick(isSlowTick));
-              peers.forgetBusyPeers();
               limitEntryCaches();
               logCompactor.onTick();
               scrubber.onTick();

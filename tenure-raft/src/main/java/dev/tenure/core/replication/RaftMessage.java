@@ -111,7 +111,7 @@ sealed interface RaftMessage extends Message {
     }
   }
 
-  /** Shows that the sender is alive, although its ticks wait behind its input. */
+  /** What a node of version 8 sends in place of keepalives. */
   record Busy() implements RaftMessage {
     @Override
     public void writeTo(ByteWriter writer) {

@@ -16,6 +16,9 @@ final class Ticks {
   /** A leader steps down after 500 to 600 ms without a majority. */
   static final int QUORUM_TIMEOUT = 6;
 
+  /** Replaces those two timeouts for a member whose loop makes progress, but runs no timer. */
+  static final int SLOW_MEMBER_TIMEOUT = 50;
+
   /** How long the other founders leave the first election to the preferred leader. */
   static final int PREFERRED_LEADER_TIMEOUT = 15;
 

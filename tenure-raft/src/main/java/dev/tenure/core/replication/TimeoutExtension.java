@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * keeps the normal timeouts. See journal/transport-cost.md.
  */
 final class TimeoutExtension {
-  private static final long MIN_LATENESS_NS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_LATENESS_NS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int TICKS_PER_LATE_TICK = 3;
   private static final int MAX_TICKS = 9;
 

@@ -54,11 +54,6 @@ final class FaultyScheduler implements Scheduler {
   }
 
   @Override
-  public void setInputSliceTask(Runnable task) {
-    delegate.setInputSliceTask(task);
-  }
-
-  @Override
   public void runBeforeFlush(Runnable task) {
     delegate.runBeforeFlush(task);
   }

@@ -1,5 +1,6 @@
 package dev.tenure.core.replication;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.environment.Address;
@@ -131,6 +132,34 @@ final class ElectionTest extends ThreeVoterScenario {
     leader.process.crash();
     cluster.runForMs(500);
     assertThat(cluster.findLeader(GROUP)).as("the leader, once the stalls have ended").isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodesWithLongQueuesKeepTheirLeader(boolean isLeaderSlow) {
+    List<RaftNode> slowNodes = isLeaderSlow ? List.of(leader) : List.of(second, third);
+    for (int round = 0; round < 5; round++) {
+      cluster.commitValue(GROUP);
+      slowNodes.forEach(node -> node.process.setMessageCost(Duration.ofMillis(700)));
+      cluster.runForMs(2_000);
+      slowNodes.forEach(node -> node.process.setMessageCost(Duration.ZERO));
+      cluster.runForMs(2_000);
+    }
+
+    assertThat(cluster.getCount("replication.leader_timeouts")).isZero();
+    assertThat(cluster.getCount("replication.majorities_lost")).isZero();
+    assertThat(getStatus(leader).term()).isEqualTo(1);
+  }
+
+  @Test
+  void followersAbandonALiveNodeThatSendsNothingForTheirGroup() {
+    cluster.createGroup(1, List.of(third, leader, second));
+    cluster.awaitLeader(1);
+    cluster.commitValue(GROUP);
+    leader.host.removeGroup(GROUP);
+    cluster.runForMs(1_200);
+
+    assertThat(cluster.findLeader(GROUP)).isPresent();
   }
 
   private void stallNodes(List<RaftNode> nodes, long durationMs) {

@@ -4,7 +4,7 @@ import java.util.function.LongConsumer;
 
 /** The event loop and clocks of one process. Only {@link #execute} may be called off the loop. */
 public interface Scheduler {
-  /** See {@link #setInputSliceTask}. */
+  /** An iteration flushes its messages after each slice of this much input, but runs no timer. */
   long MAX_INPUT_SLICE_NS = 150_000_000;
 
   /** A scheduled task. Cancelling it after it has run has no effect. */
@@ -45,12 +45,6 @@ public interface Scheduler {
   default void scheduleProbe(long delayNs, LongConsumer task) {
     schedule(delayNs, () -> task.accept(0));
   }
-
-  /**
-   * Sets a task for iterations that have a lot of input. Such an iteration runs {@code task} and
-   * flushes its messages after each {@link #MAX_INPUT_SLICE_NS} of input, but runs no timer.
-   */
-  default void setInputSliceTask(Runnable task) {}
 
   /**
    * Returns a delay for a task whose order is not promised. It is 0 except in the simulator, which
