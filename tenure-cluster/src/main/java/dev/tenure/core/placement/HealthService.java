@@ -133,7 +133,10 @@ final class HealthService {
 
   void handleMessage(Address sender, ClusterMessage.HealthMessage message) {
     switch (message) {
-      case Ping _ -> maps.sendMessage(sender, new Pong(stalls.getPausedNs()));
+      case Ping _ -> {
+        links.handlePing(sender);
+        maps.sendMessage(sender, new Pong(stalls.getPausedNs()));
+      }
       case Pong pong -> links.handlePong(sender, pong);
       case Symptoms(HealthReport report) -> handleReport(sender, report);
       case Verdicts verdicts -> handleVerdicts(verdicts);

@@ -1,5 +1,6 @@
 package dev.tenure.core.placement;
 
+import static dev.tenure.core.environment.FailureDetector.KEEPALIVE_INTERVAL_NS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,6 +22,7 @@ import java.util.TreeMap;
  * distant or congested link delays all pongs alike, and so has none.
  *
  * <p>A gap is a sum of scheduled tick intervals, so a pause of this node adds nothing to it.
+ * Neither does a peer that is only slow count as silent, so it is sent no reports and no probes.
  */
 final class LinkMonitor {
   private static final long MIN_GAP_NS = MILLISECONDS.toNanos(150);
@@ -48,8 +50,18 @@ final class LinkMonitor {
     /** From the last pong; negative before the first. */
     long peerPausedNs = -1;
 
+    /**
+     * Whether the open gap is more than a queue at the peer: the failure detector has lost it too,
+     * or its timer has sent a ping, which shows that it has handled its input.
+     */
+    boolean isGapConfirmed;
+
+    boolean isSilent() {
+      return isGapConfirmed && gapNs >= SILENCE_TIMEOUT_NS;
+    }
+
     int countGaps() {
-      return gapEndTimesNs.size() + (gapNs >= MIN_GAP_NS ? 1 : 0);
+      return gapEndTimesNs.size() + (isGapConfirmed ? 1 : 0);
     }
   }
 
@@ -79,7 +91,7 @@ final class LinkMonitor {
     if (links.containsKey(node)) {
       monitorLink(node);
     } else if (links.values().stream()
-            .filter(link -> link.isSuspected && link.gapNs < SILENCE_TIMEOUT_NS)
+            .filter(link -> link.isSuspected && !link.isSilent())
             .count()
         < MAX_SUSPECTED_LINKS) {
       monitorLink(node);
@@ -112,7 +124,11 @@ final class LinkMonitor {
       if (link.isPingPending && !environment.network().isReceivingFrom(node)) {
         link.gapNs += intervalNs;
       }
-      if (link.gapNs >= SILENCE_TIMEOUT_NS) {
+      // The keepalive that the detector requests after one interval needs the other to arrive.
+      if (environment.network().getDirectSilenceNs(node) >= 2 * KEEPALIVE_INTERVAL_NS) {
+        confirmGap(link);
+      }
+      if (link.isSilent()) {
         silenceExpiryNs = nowNs + GAP_MEMORY_NS;
       }
       link.isPingPending = true;
@@ -143,6 +159,13 @@ final class LinkMonitor {
     }
   }
 
+  void handlePing(Address sender) {
+    Link link = links.get(sender);
+    if (link != null) {
+      confirmGap(link);
+    }
+  }
+
   void handlePong(Address sender, ClusterMessage.Pong pong) {
     maps.getRelays().removeRoute(sender);
     Link link = links.get(sender);
@@ -156,6 +179,7 @@ final class LinkMonitor {
     }
     link.peerPausedNs = pong.pausedNs();
     link.gapNs = 0;
+    link.isGapConfirmed = false;
     link.isPingPending = false;
   }
 
@@ -166,7 +190,7 @@ final class LinkMonitor {
 
   boolean isSilent(Address node) {
     Link link = links.get(node);
-    return link != null && link.gapNs >= SILENCE_TIMEOUT_NS;
+    return link != null && link.isSilent();
   }
 
   boolean wasAnyLinkRecentlySilent() {
@@ -181,5 +205,9 @@ final class LinkMonitor {
       }
     });
     return faults;
+  }
+
+  private static void confirmGap(Link link) {
+    link.isGapConfirmed |= link.gapNs >= MIN_GAP_NS;
   }
 }

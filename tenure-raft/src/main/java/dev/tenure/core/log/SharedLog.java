@@ -90,6 +90,10 @@ public final class SharedLog {
   private int sealedChecksum;
   private long sealedFirstLiveSequence;
   private long sealedAtNs;
+
+  /** The part of the time since {@link #sealedAtNs} in which the loop ran late. */
+  private long loopDelayNs;
+
   private long nextSyncNs;
 
   /** Continues the {@code recovered} log in a new segment, which leaves any torn tail untouched. */
@@ -256,6 +260,14 @@ public final class SharedLog {
     isFull = getLiveBytes() >= maxLiveBytes;
   }
 
+  /**
+   * Exempts the last {@code delayNs}, by which a timer was late, from the disk's timeouts. A
+   * completed sync waits in the same queue as that timer.
+   */
+  public void recordLoopDelay(long delayNs) {
+    loopDelayNs = Math.min(loopDelayNs + delayNs, scheduler.getNowNs() - sealedAtNs);
+  }
+
   public DiskHealth getHealth() {
     long pendingNs = getPendingNs();
     if (lastFailure != null || pendingNs > FAILURE_TIMEOUT_NS) {
@@ -279,7 +291,7 @@ public final class SharedLog {
   private long getPendingNs() {
     return state == WriteState.IDLE || state == WriteState.SCHEDULED
         ? 0
-        : scheduler.getNowNs() - sealedAtNs;
+        : scheduler.getNowNs() - sealedAtNs - loopDelayNs;
   }
 
   private void scheduleWrite() {
@@ -308,6 +320,7 @@ public final class SharedLog {
     sealedSequence++;
     sealedFirstLiveSequence = firstLiveSequence;
     sealedAtNs = scheduler.getNowNs();
+    loopDelayNs = 0;
     ByteWriter bytes = sealedBatch.bytes;
     sealedChecksum =
         Frame.writeHeader(

@@ -250,9 +250,7 @@ final class Leader implements Replica {
     // This node cannot vote, so the others must be able to elect the successor by themselves.
     // Their disks must be faster too: between slow disks, a handover only costs more syncs.
     boolean hasFailed = group.host.sharedLog().getHealth() == DiskHealth.FAILED;
-    if (!hasFailed
-        && unhealthyDiskTicks
-            <= Ticks.STALL_REPORT_DELAY + group.host.timeoutExtension().getTicks()) {
+    if (!hasFailed && unhealthyDiskTicks <= Ticks.STALL_REPORT_DELAY) {
       return;
     }
     if (log.getMembership()

@@ -311,9 +311,9 @@ final class RaftHost implements ReplicationHost {
             Ticks.INTERVAL_NS,
             () -> {
               boolean isSlowTick = ++tickCount % Ticks.SLOW_TICK_PERIOD == 0;
-              getServices()
-                  .timeoutExtension()
-                  .recordTick(environment.scheduler().getNowNs() - dueNs, isSlowTick);
+              long latenessNs = environment.scheduler().getNowNs() - dueNs;
+              getServices().timeoutExtension().recordTick(latenessNs, isSlowTick);
+              getServices().sharedLog().recordLoopDelay(latenessNs);
               peers.onTick(isSlowTick, getServices().sharedLog().getHealth());
               List.copyOf(groups.values()).forEach(replica -> replica.onTick(isSlowTick));
               limitEntryCaches();
