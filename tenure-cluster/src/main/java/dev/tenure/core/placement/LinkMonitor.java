@@ -90,9 +90,7 @@ final class LinkMonitor {
   void monitorSuspectedLink(Address node) {
     if (links.containsKey(node)) {
       monitorLink(node);
-    } else if (links.values().stream()
-            .filter(link -> link.isSuspected && !link.isSilent())
-            .count()
+    } else if (links.values().stream().filter(link -> link.isSuspected && !link.isSilent()).count()
         < MAX_SUSPECTED_LINKS) {
       monitorLink(node);
       Link link = links.get(node);

@@ -1,6 +1,5 @@
 package dev.tenure.core.replication;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.environment.Address;
@@ -8,6 +7,7 @@ import dev.tenure.core.replication.RaftMessage.VoteReply;
 import dev.tenure.core.replication.RaftMessage.VoteRequest;
 import dev.tenure.testkit.simulation.PacketFilter;
 import dev.tenure.testkit.simulation.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
