@@ -59,4 +59,9 @@ Trap limits of 0 keep every branch, but also switch off intrinsics. Without bran
 Branches were the wrong guess. What is discarded now is small, and as often by a type check. Most of the first second's compilation is of the application's own code, and of methods that the warm-up runs fewer than 512 times.
 
 ## What failed: a lower priority for the compilers
-16 nodes on 12 cores stepped from 2,000 reads a second to 20,000 requests with races and audits. Two clusters ran at once, twice. The first half second had a p99 of 227 and 102 ms with the compilers 10 steps nicer, and 173 and 212 ms without. Not adopted.
+16 nodes on 12 cores stepped from 2,000 reads a second to 20,000 requests with races and audits. Two clusters ran at once, twice. The first half second had a p99 of 227 and 102 ms with the compilers 10 steps nicer, and 173 and 212 ms without.
+On 3 nodes of 8 loops at 80,000/s, alternating, the worst quarter second had 254 and 456 ms with the compilers 15 steps nicer, and 205 and 436 ms without. Not adopted.
+
+## What remains of a step
+In that step, async-profiler found 10% of the loops' time in interpreted or C1 code during the first quarter second, 5% in the next third of a second, and 1.3% three seconds later. The application's own methods were 3% against 1.3%.
+So no further warm-up can make the loops more than a tenth faster. C2 takes 4 to 5 cores for 0.75 s, and the backlog of that time drains only as fast as the hot loop has room.
