@@ -49,6 +49,11 @@ public final class ContextHashes {
     writer.writeBoolean(isAll);
   }
 
+  /** Returns {@link Integer#MAX_VALUE} for {@link #ALL}. */
+  public int getCount() {
+    return isAll ? Integer.MAX_VALUE : hashes.length;
+  }
+
   public long countBytes() {
     return (long) Integer.BYTES * hashes.length;
   }

@@ -202,6 +202,11 @@ final class Planner implements Fetcher.Listener, SnapshotReader.Listener {
   }
 
   @Override
+  public void onLocalContextsRead(int contextCount) {
+    events.relocation.recordLargeRead(contextCount);
+  }
+
+  @Override
   public void allowLongRun() {
     if (stepBudget == INITIAL_WORKER_STEPS) {
       var _ = raiseStepBudget();

@@ -56,6 +56,9 @@ public final class SnapshotReader {
     /** Plans again, starting with a run on a worker. */
     void planEvent(Consumer<RunResult> onResult);
 
+    /** Reports about how many contexts of the coordinator's shard the event reads. */
+    void onLocalContextsRead(int contextCount);
+
     /** Refuses the event, because it cannot get the state that it needs, or not in time. */
     void onFetchFailed(Refusal refusal);
   }
@@ -113,6 +116,7 @@ public final class SnapshotReader {
   public boolean trySkipFirstRun() {
     ReadSet recent = needsFirstRun ? null : reads.recentReads.findReadSet(createKey());
     if (recent != null) {
+      reportReadSet(recent);
       awaitGate(recent, /* isShareable= */ true);
     }
     return recent != null;
@@ -147,6 +151,9 @@ public final class SnapshotReader {
         finished.hasStableReads() && !finished.hasEarlyTime(listener.createInput().timeUs());
     discardRun();
     needsFirstRun = false;
+    if (readSet != null) {
+      reportReadSet(readSet);
+    }
     if (isValid) {
       acceptValidResult(result, 1);
     } else if (readSet != null && readSet.isLarge() && isWorthGate(readSet, durationNs)) {
@@ -179,6 +186,11 @@ public final class SnapshotReader {
       awaitGate(ReadSet.ofAllContexts(leader), /* isShareable= */ true);
     }
     return needsCut;
+  }
+
+  private void reportReadSet(ReadSet readSet) {
+    listener.onLocalContextsRead(
+        Objects.requireNonNull(readSet.contexts().get(leader.getShard())).getCount());
   }
 
   private void discardRun() {

@@ -25,16 +25,18 @@ import java.util.Set;
 final class MoveQueue {
   private static final int MAX_RUNNING_GATHERINGS = 4;
 
-  /**
-   * A shard spreads to one in this many shards at a time, and so stops about that part of its
-   * events. A move mostly waits for round trips, so with fewer the backlog grows for longer.
-   */
-  private static final int SHARDS_PER_RUNNING_SPREAD = 7;
-
+  /** More would stop more events, and on a loop with time to spare end no sooner. */
   private static final int MIN_RUNNING_SPREADS = 2;
 
-  /** More would only share the source's loop. */
-  private static final int MAX_RUNNING_SPREADS = 8;
+  /**
+   * Further spreads start at a pace that reaches every shard within this time, whether or not
+   * earlier ones have ended. A move mostly waits for iterations of its source's loop and for the
+   * slowest of many shards, so the longer those take, the more run at once.
+   */
+  private static final long SPREAD_DURATION_NS = 1_000_000_000;
+
+  /** Bounds the memory of their plans. */
+  private static final int MAX_RUNNING_SPREADS = 32;
 
   private static final int MAX_ROOTS_PER_MOVE = 64;
 
@@ -91,6 +93,11 @@ final class MoveQueue {
 
   private int runningCount;
 
+  /** When the next spread beyond {@link #MIN_RUNNING_SPREADS} is due. */
+  private long nextSpreadNs;
+
+  private boolean isPaceTimerPending;
+
   MoveQueue(LeaderTerm leader, RelocationController.Mover mover) {
     this.leader = leader;
     this.mover = mover;
@@ -114,11 +121,6 @@ final class MoveQueue {
         /* goesFirst= */ kind == Kind.GATHERED);
   }
 
-  /** Makes the other shards throttle their prepares before the first move has ended. */
-  void announceSpreading() {
-    announceMove(new Moved(List.of(), List.of()));
-  }
-
   private void addMoves(Goal goal, List<SubtreeMember> roots, boolean goesFirst) {
     List<SubtreeMember> added =
         roots.stream()
@@ -139,6 +141,9 @@ final class MoveQueue {
   private void startMoves() {
     while (!queuedRoots.isEmpty()
         && runningCount < getMaxRunningCount(queuedRoots.firstEntry().getKey().kind())) {
+      if (queuedRoots.firstEntry().getKey().kind() == Kind.SPREAD && !tryTakeSpreadTurn()) {
+        return;
+      }
       Map.Entry<Goal, Deque<SubtreeMember>> next = queuedRoots.pollFirstEntry();
       List<SubtreeMember> roots = new ArrayList<>();
       long byteCount = 0;
@@ -155,15 +160,33 @@ final class MoveQueue {
     }
   }
 
+  /** Returns whether a spread may start, or else has {@link #startMoves} run when one is due. */
+  private boolean tryTakeSpreadTurn() {
+    long nowNs = leader.getNowNs();
+    if (runningCount < MIN_RUNNING_SPREADS) {
+      nextSpreadNs = nowNs;
+    }
+    if (nextSpreadNs - nowNs <= 0) {
+      nextSpreadNs += SPREAD_DURATION_NS / leader.getLinks().getShardCount();
+      return true;
+    }
+    if (!isPaceTimerPending) {
+      isPaceTimerPending = true;
+      leader.scheduleTask(
+          nextSpreadNs - nowNs,
+          () -> {
+            isPaceTimerPending = false;
+            startMoves();
+          });
+    }
+    return false;
+  }
+
   /** A move that is not urgent starts when none is running. */
   private int getMaxRunningCount(Kind kind) {
     return switch (kind) {
       case GATHERED -> MAX_RUNNING_GATHERINGS;
-      case SPREAD ->
-          Math.clamp(
-              leader.getLinks().getShardCount() / SHARDS_PER_RUNNING_SPREAD,
-              MIN_RUNNING_SPREADS,
-              MAX_RUNNING_SPREADS);
+      case SPREAD -> MAX_RUNNING_SPREADS;
       case ATTRACTED, RETURNED, SPLIT -> 1;
     };
   }

@@ -43,7 +43,7 @@ public final class RelocationController {
     MoveQueue moves = new MoveQueue(leader, mover);
     this.leader = leader;
     this.gathering = new Gathering(leader, nodeState, fetcher, moves);
-    this.spreading = new Spreading(leader, moves, splitter);
+    this.spreading = new Spreading(leader, nodeState, moves, splitter);
     this.affinity = new Affinity(leader, nodeState.getCache(), moves);
     this.splitting = new Splitting(leader, moves);
     this.returns = new Returns(leader, moves);
@@ -81,7 +81,12 @@ public final class RelocationController {
     affinity.recordLocalRead(target);
   }
 
-  /** Reports each {@code context} that such a read has used. */
+  /** Reports a long read, which claims nothing, of {@code contextCount} contexts of this shard. */
+  public void recordLargeRead(int contextCount) {
+    spreading.recordLargeRead(contextCount);
+  }
+
+  /** Reports each {@code context} that a local read has used. */
   public void recordUnclaimedRead(ContextKey context) {
     returns.recordRead(context);
   }

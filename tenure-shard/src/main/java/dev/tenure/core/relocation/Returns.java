@@ -19,7 +19,15 @@ import java.util.TreeMap;
  * and not waits, because gathered contexts no longer wait for each other.
  */
 final class Returns {
-  /** The contexts that have moved with one root. */
+  /**
+   * The contexts that one shard has spread here are one group, which returns only when it is all
+   * but unused. Their origin then has room for them, which its own load cannot show while they are
+   * away.
+   */
+  static final Displacement.Cause SPREAD_CAUSE =
+      new Displacement.Cause(Displacement.Cause.NOT_GATHERED, /* minUsesPerSecond= */ 1);
+
+  /** The contexts that return together: those of one root, or those that one shard has spread. */
   private static final class Group {
     final Displacement.Cause cause;
     long useCount;
@@ -70,6 +78,7 @@ final class Returns {
   /** Returns the groups that were cold in the last period, and starts the next. */
   void startPeriod() {
     Map<ContextKey, Group> nextGroups = new HashMap<>();
+    Map<Integer, Group> spreadGroupsByOrigin = new HashMap<>();
     Map<Integer, List<ContextKey>> coldContextsByOrigin = new TreeMap<>();
     for (Unit unit : leader.getStore().getAllUnits(SystemContexts.DISPLACEMENTS)) {
       ContextKey context = ContextKey.readFrom(new ByteReader(unit.key()));
@@ -80,8 +89,12 @@ final class Returns {
             .computeIfAbsent(record.originShard(), _ -> new ArrayList<>())
             .add(context);
       }
-      nextGroups.put(
-          context, nextGroups.computeIfAbsent(record.root(), _ -> new Group(record.cause())));
+      Group group =
+          record.cause().equals(SPREAD_CAUSE)
+              ? spreadGroupsByOrigin.computeIfAbsent(
+                  record.originShard(), _ -> new Group(SPREAD_CAUSE))
+              : nextGroups.computeIfAbsent(record.root(), _ -> new Group(record.cause()));
+      nextGroups.put(context, group);
     }
     groups = nextGroups;
     coldContextsByOrigin.forEach((origin, contexts) ->

@@ -1,8 +1,8 @@
 package dev.tenure.core.relocation;
 
+import dev.tenure.core.cache.NodeState;
 import dev.tenure.core.commit.AttemptId;
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.share.CounterSplitter;
 import dev.tenure.core.unit.ContextClaims;
@@ -15,117 +15,100 @@ import org.jspecify.annotations.Nullable;
  * lives here only because its owner does. It samples them, moves the busy subtrees to their default
  * shards, and has the common counters split. Whatever else most visits have in common is only read,
  * so the other shards then use standing copies.
+ *
+ * <p>It acts once the loop's <em>excess</em>, the sum of its work above a target utilization,
+ * reaches a bound. So a deep overload acts within a few periods and a mild one within seconds,
+ * whatever a visit costs. journal/early-spreading.md has the measurements.
  */
 final class Spreading {
   private static final long PERIOD_NS = 50_000_000;
 
-  /** The clock is read once for this many visits. */
-  private static final int VISITS_PER_CHECK = 256;
+  /** A less busy loop opens no period, and so is not woken for one. */
+  private static final int MIN_MEASURED_PERCENT = 10;
 
-  private static final int SAMPLE_SIZE = 2_048;
-
-  /** The cluster is busy if more than one in this many shards are. */
-  private static final int SHARDS_PER_BUSY_SHARD = 5;
+  /** Above this part of a core, each pause of a loop leaves a backlog that drains slowly. */
+  private static final double TARGET_UTILIZATION = 0.7;
 
   /**
-   * The least load of an interval, in which a typical shard coordinates some number of events.
-   *
-   * @param lateShare the part of the interval in which the loop's own work delays its timers
+   * Multiplies the CPU time of a loop whose input queues. One that waits for its core is saturated
+   * at less than half of a core, which only that queue shows.
    */
-  private record Load(
-      long durationNs,
-      double cpuShare,
-      double lateShare,
-      int visitsPerSecond,
-      int visitsPerEvent) {}
+  private static final int QUEUE_WEIGHT = 3;
+
+  private static final long MAX_EXCESS_NS = 120_000_000;
+
+  /** A new leader's first load is the backlog of the election, and so counts only after this. */
+  private static final long FAILOVER_BACKLOG_NS = 1_000_000_000;
 
   /**
-   * With fewer visits, all shards are as busy, or this one coordinates contended events. The bounds
-   * are far below those of a trigger, since one period below them restarts the interval.
+   * With this many visits for each event of a typical shard, all shards are as busy, or this one
+   * coordinates events that need several of its contexts, and so are faster together.
    */
-  private static final Load BUSY_PERIOD = new Load(PERIOD_NS, 0.5, 0, 3_000, 3);
+  private static final int ORDINARY_VISITS_PER_EVENT = 3;
 
-  /**
-   * Spread events need more shards, so the fewer of the loop's events are visits, the longer it
-   * must be saturated. A loop that waits for a core is saturated at a CPU share of about 0.7, which
-   * only its timers show. journal/load-spreading.md has the measurements.
-   */
-  private static final List<Load> TRIGGERS =
-      List.of(
-          new Load(100_000_000, 0.6, 0, 15_000, 32),
-          new Load(300_000_000, 0.9, 0, 8_000, 32),
-          new Load(1_000_000_000, 0.6, 0.5, 15_000, 22),
-          new Load(4_000_000_000L, 0.6, 0.5, 6_000, 4),
-          new Load(4_000_000_000L, 0.95, 0, 8_000, 4));
+  /** With less, the loop's other shards or this one's own events are what saturates it. */
+  private static final double MIN_SURPLUS_SHARE = 0.1;
 
-  /** The work of the shard since an instant. */
-  private final class Interval {
-    private final long startNs = scheduler.getNowNs();
-    private final long startCpuNs = scheduler.getCpuTimeNs();
-    private final long startLateNs = lateNs;
-    private final long startVisitCount = visitCount;
-    private final long startOwnEventCount = ownEventCount;
-    private final VisitorActivity visitors = new VisitorActivity();
+  /** The periods since the loop last had time to spare, and the sample of their visits. */
+  private final class Span {
+    final VisitSample sample;
+    final VisitorActivity visitors = new VisitorActivity();
+    final long startVisitCount = visitCount;
+    final long startOwnEventCount = ownEventCount;
+    final long startLoopUseCount = nodeState.getUseCount();
 
-    long getDurationNs() {
-      return scheduler.getNowNs() - startNs;
+    Span(int sampleSize) {
+      sample = new VisitSample(leader, sampleSize);
     }
 
-    boolean hasLoad(Load load) {
-      double durationNs = (double) getDurationNs();
-      long addedVisitCount = visitCount - startVisitCount;
-      return durationNs >= (double) load.durationNs()
-          && (double) (scheduler.getCpuTimeNs() - startCpuNs) >= load.cpuShare() * durationNs
-          && (double) (lateNs - startLateNs) >= load.lateShare() * durationNs
-          && (double) addedVisitCount * 1e9 >= load.visitsPerSecond() * durationNs
-          && addedVisitCount >= load.visitsPerEvent() * estimateEventsPerShard();
-    }
-
-    /** A backlog slows this shard's own events more than its visits, so they are a lower bound. */
-    private long estimateEventsPerShard() {
-      return Math.max(ownEventCount - startOwnEventCount, visitors.getMedianAttemptCount());
+    /** Returns the part of the loop's load that is visits beyond the ordinary ones, if any. */
+    double computeSurplusShare() {
+      // A backlog slows this shard's own events more than its visits, so they are a lower bound.
+      long eventCount =
+          Math.max(ownEventCount - startOwnEventCount, visitors.getMedianAttemptCount());
+      long surplusCount = visitCount - startVisitCount - ORDINARY_VISITS_PER_EVENT * eventCount;
+      return (double) surplusCount / (double) (nodeState.getUseCount() - startLoopUseCount);
     }
   }
 
   private final LeaderTerm leader;
+  private final NodeState nodeState;
   private final Scheduler scheduler;
   private final MoveQueue moves;
   private final CounterSplitter splitter;
-
   private final ResidentTree tree;
-
-  /** The sum of the periods that have ended with late timers. */
-  private long lateNs;
+  private final long termStartNs;
 
   private long visitCount;
   private long ownEventCount;
-  private Interval period;
 
-  /** The busy periods so far, if the last was one. */
-  private @Nullable Interval busySpan;
+  /** Negative after a stall, whose backlog is no overload. */
+  private long excessNs;
 
-  /** Present with {@link #busySpan}, or if it {@link #isForced}. */
-  private @Nullable VisitSample sample;
+  /** Present while the excess is positive, or if it {@link #isForced}. */
+  private @Nullable Span span;
 
+  private boolean isPeriodOpen;
   private boolean isSplitting;
   private boolean isForced;
 
-  Spreading(LeaderTerm leader, MoveQueue moves, CounterSplitter splitter) {
+  Spreading(LeaderTerm leader, NodeState nodeState, MoveQueue moves, CounterSplitter splitter) {
     this.leader = leader;
+    this.nodeState = nodeState;
     this.scheduler = leader.getEnvironment().scheduler();
     this.moves = moves;
     this.splitter = splitter;
     this.tree = new ResidentTree(leader.getStore());
-    this.period = new Interval();
+    this.termStartNs = scheduler.getNowNs();
   }
 
   void recordPrepare(AttemptId attempt, List<ContextClaims> contexts) {
-    if (busySpan != null) {
-      busySpan.visitors.recordAttempt(attempt);
-    }
-    if (sample != null && !sample.isComplete()) {
-      sample.addVisit(contexts);
-      splitter.samplePrepare(contexts);
+    if (span != null) {
+      span.visitors.recordAttempt(attempt);
+      if (!span.sample.isComplete()) {
+        span.sample.addVisit(contexts);
+        splitter.samplePrepare(contexts);
+      }
     }
     countVisit();
   }
@@ -139,8 +122,15 @@ final class Spreading {
         && (size == 1 || contexts.get(size - 2).context().isSystem())) {
       recordSingleContext(contexts.getLast().context());
     } else {
-      ownEventCount++;
+      countOwnEvent();
     }
+  }
+
+  /**
+   * Counts a read of {@code contextCount} local contexts once for each shard that it would need.
+   */
+  void recordLargeRead(int contextCount) {
+    ownEventCount += Math.min(contextCount, leader.getLinks().getShardCount());
   }
 
   /**
@@ -149,76 +139,90 @@ final class Spreading {
   void recordSingleContext(ContextKey target) {
     if (target.isSystem()
         || leader.getLinks().getShardLayout().getDefaultShard(target) == leader.getShard()
-        || (sample != null && tree.isGathered(target))) {
-      ownEventCount++;
+        || (span != null && tree.isGathered(target))) {
+      countOwnEvent();
       return;
     }
-    if (sample != null && !sample.isComplete()) {
-      sample.addTarget(target);
+    if (span != null && !span.sample.isComplete()) {
+      span.sample.addTarget(target);
     }
     countVisit();
   }
 
   /** Spreads after the next {@code sampleSize} visits, whatever the load. */
   void forceSpreading(int sampleSize) {
-    discardSample();
-    sample = new VisitSample(leader, sampleSize);
+    endSpan();
+    span = new Span(sampleSize);
     isForced = true;
+  }
+
+  private void countOwnEvent() {
+    ownEventCount++;
+    nodeState.recordUse();
   }
 
   private void countVisit() {
     visitCount++;
-    if (isForced && sample != null && sample.isComplete()) {
-      relieveShard(sample);
-      discardSample();
+    nodeState.recordUse();
+    if (isForced && span != null && span.sample.isComplete()) {
+      relieveShard(span.sample);
+      endSpan();
+    } else if (!isPeriodOpen && leader.getTicker().getBusyPercent() >= MIN_MEASURED_PERCENT) {
+      isPeriodOpen = true;
+      long startNs = scheduler.getNowNs();
+      long startCpuNs = scheduler.getCpuTimeNs();
+      leader.scheduleTask(PERIOD_NS, () -> endPeriod(startNs, startCpuNs));
     }
-    if (isForced || visitCount % VISITS_PER_CHECK != 0 || period.getDurationNs() < PERIOD_NS) {
-      return;
-    }
-    lateNs += leader.getTicker().isLoopBusy() ? period.getDurationNs() : 0;
-    if (!period.hasLoad(BUSY_PERIOD) || isSplitting || !moves.isIdle()) {
-      discardSample();
-    } else if (busySpan == null || sample == null) {
-      busySpan = period;
-      sample = new VisitSample(leader, SAMPLE_SIZE);
-    } else if (sample.isComplete() && isWorthRelieving(busySpan)) {
-      relieveShard(sample);
-      discardSample();
-    } else if (busySpan.getDurationNs() >= TRIGGERS.getLast().durationNs()) {
-      // The load may have changed since the sample.
-      discardSample();
-    }
-    period = new Interval();
   }
 
-  /**
-   * Spread events cost about a sixth more CPU. If a loop is saturated below a whole core while the
-   * others are busy too, the cluster lacks cores, and spreading would lower its rate.
-   */
-  private boolean isWorthRelieving(Interval span) {
-    ShardLinks links = leader.getLinks();
-    boolean isClusterBusy = links.countBusyShards() * SHARDS_PER_BUSY_SHARD > links.getShardCount();
-    return TRIGGERS.stream()
-        .filter(load -> !isClusterBusy || load.lateShare() == 0)
-        .anyMatch(span::hasLoad);
+  private void endPeriod(long startNs, long startCpuNs) {
+    isPeriodOpen = false;
+    if (isForced) {
+      return;
+    }
+    long durationNs = scheduler.getNowNs() - startNs;
+    long cpuNs = scheduler.getCpuTimeNs() - startCpuNs;
+    boolean hasQueue = leader.getTicker().isLoopBusy();
+    long workNs = hasQueue ? Math.min(QUEUE_WEIGHT * cpuNs, 2 * durationNs) : cpuNs;
+    excessNs += workNs - (long) (TARGET_UTILIZATION * (double) durationNs);
+    if (isSplitting
+        || !moves.isIdle()
+        || startNs - termStartNs < FAILOVER_BACKLOG_NS
+        || (excessNs <= 0 && !hasQueue)) {
+      excessNs = 0;
+    }
+    if (excessNs <= 0) {
+      endSpan();
+    } else if (span == null) {
+      span = new Span(VisitSample.MAX_SIZE);
+    } else if (excessNs >= MAX_EXCESS_NS && span.sample.isSufficient()) {
+      // The smaller the gain, the longer the overload must last.
+      double surplusShare = span.computeSurplusShare();
+      if (surplusShare >= MIN_SURPLUS_SHARE) {
+        if (surplusShare * (double) excessNs < MAX_EXCESS_NS) {
+          return;
+        }
+        relieveShard(span.sample);
+      }
+      excessNs = 0;
+      endSpan();
+    }
   }
 
   /** Events that wait behind a move would keep the counter, and so delay its split. */
   private void relieveShard(VisitSample visits) {
     isSplitting = true;
-    moves.announceSpreading();
     splitter.splitCounters(() -> {
       isSplitting = false;
       visits.spreadSubtrees(moves);
     });
   }
 
-  private void discardSample() {
-    if (sample != null) {
+  private void endSpan() {
+    if (span != null) {
       splitter.discardSample();
     }
     isForced = false;
-    sample = null;
-    busySpan = null;
+    span = null;
   }
 }

@@ -1,7 +1,6 @@
 package dev.tenure.core.relocation;
 
 import dev.tenure.core.commit.LeaderTerm;
-import dev.tenure.core.execution.Displacement;
 import dev.tenure.core.execution.Relocation;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
@@ -18,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * Each child of one is the root of a subtree that can move.
  */
 final class VisitSample {
+  static final int MAX_SIZE = 4_096;
+
   /** A context is common if one in this many visits needs it. */
   private static final int MAX_VISITS_PER_COMMON_USE = 4;
 
-  /** A subtree returns once its rate of use has fallen by at least this factor. */
-  private static final int RETURN_RATE_DIVISOR = 8;
+  /** Fewer visits do not show which contexts are common. */
+  private static final int MIN_SIZE = 256;
 
   /** The move of a larger context would stop the shard for too long. */
   private static final int MAX_CONTEXT_BYTES = 1 << 20;
@@ -35,26 +36,27 @@ final class VisitSample {
 
   private final LeaderTerm leader;
   private final ResidentTree tree;
-  private final long startNs;
   private final Map<ContextKey, Integer> counts = new LinkedHashMap<>();
   private final int size;
   private int visitCount;
-  private long durationNs;
 
   VisitSample(LeaderTerm leader, int size) {
     this.size = size;
     this.leader = leader;
     this.tree = new ResidentTree(leader.getStore());
-    this.startNs = leader.getNowNs();
   }
 
   boolean isComplete() {
     return visitCount == size;
   }
 
+  boolean isSufficient() {
+    return visitCount >= MIN_SIZE;
+  }
+
   void addVisit(List<ContextClaims> contexts) {
     contexts.forEach(claims -> counts.merge(claims.context(), 1, Integer::sum));
-    countVisit();
+    visitCount++;
   }
 
   /** The ancestors count too, so that the subtrees are those that a prepare would show. */
@@ -62,35 +64,21 @@ final class VisitSample {
     for (ContextKey context = target; context != null; context = tree.findParent(context)) {
       counts.merge(context, 1, Integer::sum);
     }
-    countVisit();
+    visitCount++;
   }
 
   /** Queues the moves to each shard together, starting with that of the busiest subtree. */
   void spreadSubtrees(MoveQueue moves) {
-    Map<Integer, List<Subtree>> subtreesByShard = new LinkedHashMap<>();
+    Map<Integer, List<ContextKey>> rootsByShard = new LinkedHashMap<>();
     for (Subtree subtree : listSubtrees()) {
-      int shard = leader.getLinks().getShardLayout().getDefaultShard(subtree.contexts.getFirst());
+      ContextKey root = subtree.contexts.getFirst();
+      int shard = leader.getLinks().getShardLayout().getDefaultShard(root);
       if (shard != leader.getShard() && isWorthMoving(subtree)) {
-        subtreesByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(subtree);
+        rootsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(root);
       }
     }
-    subtreesByShard.forEach((shard, subtrees) -> {
-      double minUsesPerSecond = subtrees.getLast().visitCount * 1e9 / (double) durationNs;
-      Displacement.Cause cause =
-          new Displacement.Cause(
-              Displacement.Cause.NOT_GATHERED,
-              Math.max(1, (int) (minUsesPerSecond / RETURN_RATE_DIVISOR)));
-      moves.addMoves(
-          MoveQueue.Kind.SPREAD,
-          new Relocation(shard, cause),
-          subtrees.stream().map(subtree -> subtree.contexts.getFirst()).toList());
-    });
-  }
-
-  private void countVisit() {
-    if (++visitCount == size) {
-      durationNs = Math.max(1, leader.getNowNs() - startNs);
-    }
+    rootsByShard.forEach((shard, roots) ->
+        moves.addMoves(MoveQueue.Kind.SPREAD, new Relocation(shard, Returns.SPREAD_CAUSE), roots));
   }
 
   /** Returns the busiest first. */
@@ -133,7 +121,7 @@ final class VisitSample {
 
   private boolean isMovable(ContextKey context) {
     int count = counts.getOrDefault(context, 0);
-    return count > 0 && count < size / MAX_VISITS_PER_COMMON_USE;
+    return count > 0 && count < visitCount / MAX_VISITS_PER_COMMON_USE;
   }
 
   /** Spreading never undoes a gathering. */

@@ -33,7 +33,11 @@ public final class ShareMonitor {
 
   /** The use of one share. */
   private static final class Usage {
+    /** Those that have not been reported. */
     long useCount;
+
+    /** Whether a report has been sent since the last periodic one. */
+    boolean isReportedEarly;
 
     // The most room in each direction since the share was last balanced.
     long maxRoomAbove;
@@ -98,6 +102,13 @@ public final class ShareMonitor {
     Usage usage = usages.computeIfAbsent(key, _ -> new Usage());
     usage.useCount++;
     useCounter.increment();
+    // A burst that the steward learned of only at the next periodic report could meet a merge.
+    if (!usage.isReportedEarly
+        && usage.useCount * leader.getLinks().getShardCount() >= 2 * steward.getMinUseCount()) {
+      usage.isReportedEarly = true;
+      sendReport(key, ShareReport.Kind.USES, usage.useCount);
+      usage.useCount = 0;
+    }
     long delta = claim.getDelta();
     if (delta == 0 || usage.isBalancing) {
       return;
@@ -158,6 +169,7 @@ public final class ShareMonitor {
       Usage usage = previous.getOrDefault(share.key(), new Usage());
       sendReport(share.key(), ShareReport.Kind.USES, usage.useCount);
       usage.useCount = 0;
+      usage.isReportedEarly = false;
       usage.isReportedExhausted = false;
       usages.put(share.key(), usage);
       scheduleReport();

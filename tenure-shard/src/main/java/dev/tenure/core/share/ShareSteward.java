@@ -11,8 +11,8 @@ import java.util.Map;
  * read exactly, or cold for a whole period. It knows them only from reports. Event loop only.
  */
 final class ShareSteward {
-  /** Far below the rate at which a counter is split. */
-  private static final int MIN_USES_PER_SECOND = 1_000;
+  /** Any shard has room for this many prepares, however slow its machine. */
+  private static final int MIN_USES_PER_SECOND = 100;
 
   /** Each exact read stops the counter's writers for a few round trips. */
   private static final int MAX_EXACT_READS_PER_SECOND = 16;
@@ -61,6 +61,11 @@ final class ShareSteward {
     }
   }
 
+  /** Returns how many uses of all its shares keep a counter split for another period. */
+  double getMinUseCount() {
+    return (double) MIN_USES_PER_SECOND * leader.getOptions().returnPeriodNs() / SECOND_NS;
+  }
+
   private Tally createTally() {
     Tally tally = new Tally();
     tally.exactReadsPaidNs = leader.getNowNs();
@@ -78,8 +83,7 @@ final class ShareSteward {
   }
 
   private void endPeriod() {
-    double minUseCount =
-        (double) MIN_USES_PER_SECOND * leader.getOptions().returnPeriodNs() / SECOND_NS;
+    double minUseCount = getMinUseCount();
     tallies.values().removeIf(tally -> !tally.isReported && !tally.isMerging);
     tallies.forEach((key, tally) -> {
       if (tally.isPeriodComplete && !tally.hasStartedMerge && tally.useCount < minUseCount) {

@@ -23,6 +23,7 @@ public final class NodeState {
   private long localClassBits;
 
   private long placementChangeCount;
+  private long useCount;
 
   public NodeState(int shardCount, boolean isPlacedByOwnership, long cacheCapacityBytes) {
     this(shardCount, isPlacedByOwnership, cacheCapacityBytes, StoreLayout.DEFAULT);
@@ -74,6 +75,15 @@ public final class NodeState {
    */
   public long getPlacementChangeCount() {
     return placementChangeCount;
+  }
+
+  /** Counts an event or a prepare of any shard that this loop leads. Event loop only. */
+  public void recordUse() {
+    useCount++;
+  }
+
+  public long getUseCount() {
+    return useCount;
   }
 
   public UnitCache getCache() {

@@ -70,7 +70,7 @@ class CpuOverloadTest {
       value = CounterGroup.class,
       nodeCount = 8,
       placement = PlacementPolicy.SCATTER,
-      disabledFeatures = "one-phase-commit")
+      disabledFeatures = {"one-phase-commit", "shares"})
   class WithBalancer {
     private static final int MESSAGES_PER_SECOND =
         (int) Duration.ofSeconds(1).dividedBy(MESSAGE_COST);
@@ -152,9 +152,15 @@ class CpuOverloadTest {
   class WithBalancerAndOnePhaseCommits {
     /** The counter is split, after which only the offered load bounds the goodput. */
     @Test
-    void hotNodeHandsOverItsOtherShardUnderThreefoldLoad() {
-      assertThreefoldLoadKeepsGoodput(
-          ONE_PHASE_CAPACITY, Integer.MAX_VALUE, /* expectedHandoverCount= */ 1);
+    void counterIsSplitBeforeThreefoldLoadIsRefused() {
+      List<Long> initialFailureCounts = countLeaderFailures();
+      Phase onset = load.runPhase(3 * ONE_PHASE_CAPACITY, 2_000, 5);
+      Phase relieved = load.runPhase(3 * ONE_PHASE_CAPACITY, 4_000, 5);
+      load.awaitOutcomes();
+
+      assertThat(List.of(onset, relieved)).flatMap(phase -> phase.failureReasons).isEmpty();
+      assertThat(relieved.maxLatencyMs).isLessThan(1_000);
+      assertThat(countLeaderFailures()).isEqualTo(initialFailureCounts);
       assertThat(getCount("shares.splits")).isOne();
     }
   }

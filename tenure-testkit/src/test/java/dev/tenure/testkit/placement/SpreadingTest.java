@@ -11,12 +11,15 @@ import dev.tenure.core.node.ContextMoveRequest;
 import dev.tenure.core.relocation.ResidentTree;
 import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
+import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.scenario.SplitCounters;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,8 @@ class SpreadingTest {
           new ContextMoveRequest(StoredNames.getContextKey(visitors.get(shard - 1)), shard, 0);
       Clusters.runOnLeader(cluster, shard, ContextMoveRequest.COMMAND, move);
     }
+    // The leaders are then no longer new.
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   @ParameterizedTest
@@ -170,15 +175,111 @@ class SpreadingTest {
     branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
   }
 
-  /** Shard 0 finishes no event of its own, as in a backlog. */
+  /** Shard 0 finishes no event of its own, as in a backlog, but its visitors are as busy. */
   @Test
-  void briefOverloadByFewShardsSpreadsNothing() {
-    createTree(FEW_VISITORS, /* commitsInOnePhase= */ false);
+  void overloadByFewShardsSpreadsNothing() {
+    createTree(/* visitorCount= */ 2, /* commitsInOnePhase= */ false);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(4));
 
     sendEvents(2_000, this::submitIncrement);
 
     branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 250, 1_000})
+  void backlogOfAStallOrAFailoverSpreadsNothing(int stallMs) {
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ false);
+    cluster.getNodes().forEach(node -> node.setMessageCost(SATURATING_MESSAGE_COST.dividedBy(2)));
+    SimulatedNode leader = cluster.awaitLeader(0);
+    cluster.getSimulation().schedule(Duration.ofMillis(500).toNanos(), leader::pause);
+    cluster.getSimulation().schedule(Duration.ofMillis(500 + stallMs).toNanos(), leader::resume);
+
+    sendEvents(/* eventsPerMs= */ 8, 2_500, this::submitIncrement);
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
+  }
+
+  @Test
+  void slowShardSpreadsAtAnyRateThatSaturatesIt() {
+    createTree(2 * NODE_COUNT, /* visitorCount= */ 11, /* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5));
+
+    sendEvents(/* eventsPerMs= */ 2, 3_000, this::submitIncrement);
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  /** Each move is validated in slices, which take turns with the loop's long iterations. */
+  @Test
+  void largeSubtreesLeaveAShardWhileItIsOverloaded() {
+    createTree(3 * NODE_COUNT, MANY_VISITORS, /* commitsInOnePhase= */ true);
+    branches.forEach(branch -> addMembers(listChildren(branch, 0, 1).getFirst(), 500));
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
+    runEvents(200);
+
+    submitEvents(STEP_EVENTS_PER_MS, 1_500, this::submitIncrement);
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  @Test
+  void subtreesThatAreOftenReadTogetherStayTogether() {
+    createTree(MANY_VISITORS, /* commitsInOnePhase= */ false);
+    Ref<TreeNode> report = Ref.of(TreeNode.class, branches.getFirst().getId() + ".0");
+    addMembers(report, 1_000);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
+
+    sendEvents(
+        1_000,
+        index -> {
+          if (index % 100 == 0) {
+            var _ = client.submit(report, TreeNode::sumCounts);
+          }
+          return submitIncrement(index);
+        });
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
+  }
+
+  @Test
+  void rarelyUsedSubtreesStayAwayWhileTheirLoadLasts() {
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
+    runEvents(100);
+    spreadRootShard();
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+
+    // Each branch is used once in two seconds.
+    for (int index = 0; index < 1_500; index++) {
+      cluster.await(submitIncrement(index)).getOrThrow();
+      cluster.runFor(Duration.ofMillis(50));
+    }
+
+    // A shard may return the one or two that it has, since their origin has room for so few.
+    Collection<List<Ref<TreeNode>>> groups =
+        branches.stream().collect(Collectors.groupingBy(client::getHashShard)).values();
+    assertThat(groups).anyMatch(group -> group.size() > 2);
+    groups.stream()
+        .filter(group -> group.size() > 2)
+        .flatMap(List::stream)
+        .forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  /** The burst begins after the last periodic report of a period without use. */
+  @Test
+  void counterStaysSplitForABurstAtTheEndOfAnIdlePeriod() {
+    createTree(MANY_VISITORS, /* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
+    sendEvents(1_000, this::submitIncrement);
+    assertThat(cluster.getCounters()).containsEntry("shares.splits", 1L);
+    cluster.awaitLeader(0).setMessageCost(Duration.ZERO);
+    Duration period = Duration.ofNanos(ProtocolOptions.DEFAULT.returnPeriodNs());
+    cluster.runFor(period.multipliedBy(2).minusSeconds(4));
+
+    runEvents(1_000);
+    cluster.runFor(period.dividedBy(2));
+
+    assertThat(cluster.getCounters()).doesNotContainKey("shares.merges");
   }
 
   @Test
@@ -275,12 +376,17 @@ class SpreadingTest {
 
   private <R> List<Outcome<R>> sendEvents(
       int eventsPerMs, int durationMs, IntFunction<CompletableFuture<Outcome<R>>> event) {
+    return submitEvents(eventsPerMs, durationMs, event).stream().map(cluster::await).toList();
+  }
+
+  private <R> List<CompletableFuture<Outcome<R>>> submitEvents(
+      int eventsPerMs, int durationMs, IntFunction<CompletableFuture<Outcome<R>>> event) {
     List<CompletableFuture<Outcome<R>>> outcomes = new ArrayList<>();
     for (int index = 0; index < durationMs * eventsPerMs; index++) {
       outcomes.add(event.apply(index));
       cluster.runFor(Duration.ofMillis(1).dividedBy(eventsPerMs));
     }
-    return outcomes.stream().map(cluster::await).toList();
+    return outcomes;
   }
 
   private void assertSubtreeIsOn(Ref<TreeNode> branch, int shard) {

@@ -33,6 +33,14 @@ public class TreeNode {
     second.incrementCount();
   }
 
+  public int sumCounts() {
+    int sum = count;
+    for (TreeNode child : children) {
+      sum += child.sumCounts();
+    }
+    return sum;
+  }
+
   public int getCount() {
     return count;
   }

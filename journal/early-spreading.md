@@ -1,0 +1,75 @@
+# Spreading by the loop's excess, at a fixed pace
+
+Replaces the triggers and the pace of [spreading under overload](spreading-under-overload.md), and the return of spread contexts in [returning moved contexts](returning-moved-contexts.md).
+
+## Problem
+- Five triggers needed 6,000 to 15,000 served visits a second and 60 to 95% of a core. Between machines the hot loop is saturated while it runs for 45% of the time, and waits for a core for 29%. Ten machines never spread.
+- With 4 million students, 10,829 contexts took 37 s to move, and 3,940 returned during the peak.
+- On 18 machines at 30,000/s, with half on one department, the spreading itself halved the answered rate and refused 1,744 requests.
+
+## Method
+The registration example ran in the simulator with a hot department of 150 courses, at a round trip of 2.5 ms, on loops that get 75% of a core. The rig was throwaway code.
+It charged each loop either its *measured* thread time or *fixed* costs for a message, a byte, a run, a claim and a write, times a factor for a slow machine.
+The machine was very busy, so measured charges vary by a factor of two between runs. **All figures below are simulated single runs,** unless they say otherwise.
+
+## Why ten times the data was ten times slower
+The department has 150 courses at every size, but a course has 70 sections instead of 24. Its move then exceeds the 1,024 units above which a validation runs in slices, and a shard ran **one slice in each iteration of its loop, for all moves together.**
+An overloaded loop has iterations of 30 to 150 ms. A move validates twice, so a hundred moves needed several hundred iterations, however many ran at once. I had first suspected the rosters, as had the earlier entry; they are nearly empty at the step.
+
+A task now runs slices for as long as it has waited, up to 30 ms (`SliceQueue`). A step from 20,000 to 200,000/s with 80% reads, on 160 shards, with 10,700 contexts to move:
+
+| charges | build | slices in 250 ms | contexts moved | refused |
+| --- | --- | --- | --- | --- |
+| measured | before | 4 to 15 | 2,278 after 2.5 s | 23,313, and going on |
+| measured | slices, and a move every 10 ms | 14 to 78 | all after 1.75 s | 0 |
+| fixed | before | 11 to 32 | 10,407 after 2.75 s | 3,184 |
+| fixed | slices, and the pace below | 9 to 61 | all after 2.25 s | 0 |
+
+With fixed charges the iterations are shorter, and the source's CPU limits both builds.
+
+## The pace
+A step from 20,000 to 55,000 writes/s on 40 shards, a mild overload, with fixed charges and 3,595 contexts:
+
+| moves at a time | worst p99 of 250 ms | all moved after |
+| --- | --- | --- |
+| 1 | 446 ms | over 2 s |
+| 2 | 427 | 1.75 s |
+| 4 | 417 | 1.25 s |
+| 8 | 550 | 1 s |
+| One every 10 ms, up to 32 | 825 | 0.75 s |
+| **Two, and further ones at a pace that reaches every shard in 1 s** | 548 | 1.25 s |
+
+**Wrong guess:** that all at once would be gentlest, since it ends soonest. Moves that share a saturated loop advance in step, so each stops its events for the whole time.
+But a fixed count is slow between machines: a move prepares the hash shard of each of its contexts, and there it took about 300 ms. A pace runs more at once exactly when each takes longer.
+
+## The trigger
+Each 50 ms adds the loop's CPU time, less 70% of the period, to an *excess*. While the loop's input queues, its CPU time counts three times, up to twice the period.
+
+| case | what handles it |
+| --- | --- |
+| A slow machine, or costly visits | No rate appears in the rule |
+| A stall, and its backlog | The stall makes the excess negative, and it is reset only once the queue has gone |
+| A failover, and its backlog | The first second of a term does not count |
+| A starved machine | It has a queue, but too little CPU time |
+| Every shard is overloaded | Only the visits beyond three for each event of a typical shard count, so a smaller skew needs a longer overload. With a fixed ratio of four, a span of 0.2 s was noisy enough to spread at a true ratio of three |
+| Another shard of the loop is the hot one | Those visits count as a part of all that the loop serves. Without that, a neighbor with three small subtrees split a counter |
+| Audits of the hot department | A large read counts as one event for each shard that it would need afterwards |
+
+`isClusterBusy` is gone. It read the requests for one-phase commits, which any loop above 60% makes.
+
+## The return
+| option | verdict |
+| --- | --- |
+| Never | It deletes a few lines, since gathered contexts still need `Returns`. But audits of an owner would need every shard for good, after one peak |
+| When the origin reports room | A new message, and the origin has room *because* the contexts are away |
+| **When all that a shard holds from one origin is used less than once a second.** Chosen | What returns is at most one use a second for each shard, for which any origin has room. No rate is estimated, and no format changes |
+
+The cost is that a department stays spread at a tenth of its peak, where it returned before. Records of earlier builds keep their own rate, and return by root.
+
+## Counter shares
+A counter merged below 1,000 uses a second, which a slow shard may not serve, and the steward heard of uses up to 7.5 s late. So a burst after an idle period could meet the merge, and needed a new split.
+The bound is now 100 a second, and a share reports at once when its uses would keep the counter split.
+
+## What stands in the way
+- A move runs and validates twice, because its first plan holds no access. It also sends four messages to the hash shard of each context. No single cost was over a sixth of the source's profile.
+- A subtree's events wait for its whole move, and the largest course has a tenth of the load.
