@@ -27,7 +27,7 @@ final class GatedRead implements Cut.Listener {
   /** An attempt can find a context that has left a silent shard, and a cut cannot. */
   private static final long MAX_SILENCE_NS = 750_000_000;
 
-  /** A read among more writers backs off if its gates are slow, and never takes access. */
+  /** A read among more writers never takes access. */
   private static final int MAX_DELAYED_WRITERS = 16;
 
   final CallKey key;
@@ -94,9 +94,6 @@ final class GatedRead implements Cut.Listener {
 
   @Override
   public void onTaken() {
-    if (hasDelayedManyWriters()) {
-      reads.recordManyDelayedWriters();
-    }
     if (expectedReads.isKnown() && !SnapshotRun.isStable(expectedReads, getCut().snapshots)) {
       repeatRead(expectedReads, /* isShareable= */ true);
       return;

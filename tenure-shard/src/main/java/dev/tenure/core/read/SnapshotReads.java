@@ -29,12 +29,6 @@ public final class SnapshotReads {
   /** A round may start this many times the length of the last one after that has started. */
   private static final int ROUND_INTERVAL_FACTOR = 4;
 
-  /**
-   * Among many writers the factor is at least the pause in this unit. Each long pause leaves a
-   * backlog that lengthens the next, so on a slow cluster a fixed share of the time is too much.
-   */
-  private static final long PAUSE_UNIT_NS = 16_000_000;
-
   /** Bounds the workers and the memory of the reads that have left the queue. */
   private static final int MAX_STARTED_READS = 8;
 
@@ -54,7 +48,6 @@ public final class SnapshotReads {
 
   private Scheduler.@Nullable Cancellable roundTimer;
   private long roundStartNs;
-  private long roundDurationNs;
   private long nextRoundNs;
   private long lastReadNumber;
 
@@ -123,18 +116,9 @@ public final class SnapshotReads {
   void endDrain(GatedRead read) {
     joinableReads.remove(read.key, read);
     if (drainingReads.remove(read) && drainingReads.isEmpty()) {
-      roundDurationNs =
+      long roundDurationNs =
           Math.min(leader.getNowNs() - roundStartNs, ShardSnapshot.computeGateTimeoutNs(leader));
       nextRoundNs = roundStartNs + ROUND_INTERVAL_FACTOR * roundDurationNs;
-      scheduleRound();
-    }
-  }
-
-  /** Postpones the next round further if the last one was long, because it delayed many writers. */
-  void recordManyDelayedWriters() {
-    long earliestNs = roundStartNs + roundDurationNs / PAUSE_UNIT_NS * roundDurationNs;
-    if (earliestNs - nextRoundNs > 0) {
-      nextRoundNs = earliestNs;
       scheduleRound();
     }
   }

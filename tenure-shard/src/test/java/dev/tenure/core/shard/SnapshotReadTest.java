@@ -378,7 +378,7 @@ class SnapshotReadTest extends LargeReadScenario {
 
     assertThat(read.awaitReply().status()).isEqualTo(Reply.Status.REFUSED);
     writes.forEach(Call::awaitResult);
-    assertThat(cluster.getCount("gate.closings")).as("one gate in 600 ms, not 400").isEqualTo(6);
+    assertThat(cluster.getCount("gate.closings")).as("one gate in 400 ms").isEqualTo(8);
     assertThat(cluster.getCount("read.fallbacks")).isZero();
     notices.deliverMessages();
   }
@@ -412,6 +412,27 @@ class SnapshotReadTest extends LargeReadScenario {
 
     assertThat(read.awaitResult()).isEqualTo("[1, 0]");
     assertThat(cluster.getCount("gate.timeouts")).isZero();
+  }
+
+  @Test
+  void readIsNotRefusedAfterOneLongPauseOfManyWriters() {
+    ContextKey remote = cluster.createContext(1, 1);
+    cluster.delayMessages(0, 1, ShardMessage.Prepare.class, 80);
+    for (int index = 0; index < 200; index++) {
+      cluster.submitEvent(0, run -> run.addBelowLimit(remote, 0, 999)).awaitResult();
+    }
+    Gate notices = commitWithoutApplying(0, run -> run.incrementField(first, 0));
+    Call read = submitRead(readBoth);
+    cluster.clock.runFor(1);
+    for (int index = 0; index < 20; index++) {
+      var _ = cluster.submitEvent(2, run -> run.addBelowLimit(second, 1, 99));
+    }
+    cluster.clock.runFor(450);
+    notices.deliverMessages();
+    cluster.clock.runFor(5_000);
+
+    assertThat(read.awaitResult()).isEqualTo("[1, 0]");
+    assertThat(cluster.getCount("gate.timeouts")).isOne();
   }
 
   @Test
