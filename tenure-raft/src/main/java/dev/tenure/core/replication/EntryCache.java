@@ -64,6 +64,11 @@ final class EntryCache {
     return getEndOffset(toIndex) - getEndOffset(afterIndex);
   }
 
+  /** Returns a count that grows by the size of each entry that a leader appends. */
+  long getTotalBytes() {
+    return getEndOffset(lastIndex);
+  }
+
   /** Appends a copy of {@code entry}. */
   void appendEntry(Entry entry) {
     if (lastIndex - baseIndex == entries.length) {

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extends a leader's {@link EntryCache} backward, with temporary files, for one follower that
- * catches up from a snapshot. The spooled entries are committed, and end at the cache's base.
+ * Extends a leader's {@link EntryCache} backward, with temporary files, for one follower that is
+ * absent or catches up. The spooled entries are committed, and end at the cache's base.
  *
  * <p>The files have the format and the names of snapshots. No record names them, so a start deletes
  * them. Any failure empties the spool, which costs the follower another snapshot.

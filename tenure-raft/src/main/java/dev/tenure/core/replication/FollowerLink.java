@@ -2,6 +2,7 @@ package dev.tenure.core.replication;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.log.DiskHealth;
+import dev.tenure.core.log.SnapshotFile;
 import dev.tenure.core.replication.RaftMessage.Append;
 import dev.tenure.core.replication.RaftMessage.AppendRejection;
 import dev.tenure.core.replication.RaftMessage.AppendReply;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * timer: every append, including the empty one of each tick, names its predecessor, so a loss
  * causes a rejection. The link then <em>probes</em>: it sends one message, and no more until that
  * is acknowledged, by when the rejections of everything that was in flight have arrived. A follower
- * that needs evicted entries gets a snapshot, and then the later entries from an {@link
- * EntrySpool}.
+ * that needs evicted entries gets them from an {@link EntrySpool}, unless they outgrew a snapshot.
+ * It then gets that, and the later entries. Both wait for their turn in the {@link CatchUpQueue}.
  */
 final class FollowerLink {
   private static final long WINDOW_BYTES = 2 << 20;
@@ -48,6 +49,11 @@ final class FollowerLink {
 
   /** The size of the last snapshot, until the follower also has the entries that followed it. */
   private long catchUpBytes;
+
+  /** Whether an entry that the follower may lack is neither cached nor spooled. */
+  private boolean hasGap;
+
+  private boolean isQueued;
 
   /** What the follower last reported to be durable. It decreases if the follower loses its disk. */
   private long matchIndex;
@@ -99,17 +105,31 @@ final class FollowerLink {
   /** Keeps the entries up to {@code index}, unless another snapshot would be cheaper. */
   void spoolEntries(long index) {
     long neededIndex = transfer == null ? matchIndex : transfer.getSnapshotIndex();
-    spool.spoolEntries(neededIndex, index, catchUpBytes);
+    boolean isInFlight =
+        index <= sentIndex && timeout.getSilentTicks() <= 1 && transfer == null && spool.isEmpty();
+    if (hasGap || isInFlight || index <= Math.max(neededIndex, entries.getBaseIndex())) {
+      return;
+    }
+    SnapshotFile snapshot = group.store.getCheckpoint().snapshot();
+    spool.spoolEntries(
+        neededIndex, index, Math.max(catchUpBytes, snapshot == null ? 0 : snapshot.sizeBytes()));
+    hasGap = spool.isEmpty();
   }
 
   long getUnwrittenSpoolBytes() {
     return spool.getUnwrittenBytes();
   }
 
-  /** Deletes the spooled entries, and spools no more until the next snapshot. */
+  /** Deletes the spooled entries, spools no more for now, and leaves the queue. */
   void endCatchUp() {
-    catchUpBytes = 0;
-    spool.releaseThrough(Long.MAX_VALUE);
+    discardSpool();
+    releaseTurn();
+  }
+
+  /** Continues once this link has its turn. A follower that needs a snapshot rejects the append. */
+  void resumeCatchUp() {
+    sendPending();
+    sendAppend();
   }
 
   /** Returns whether the follower can be expected to contribute to a majority. */
@@ -153,7 +173,10 @@ final class FollowerLink {
       if (isLost
           || (spool.isEmpty()
               && entries.getBytesBetween(matchIndex, getLastSendableIndex()) < MAX_APPEND_BYTES)) {
-        endCatchUp();
+        catchUpBytes = 0;
+      }
+      if (isLost) {
+        releaseTurn();
       }
     } else if (isLost
         || transfer.hasFailed()
@@ -215,7 +238,11 @@ final class FollowerLink {
     }
     if (matchIndex >= spool.getBaseIndex()) {
       transfer = null;
+      hasGap = false;
       spool.releaseThrough(matchIndex);
+    }
+    if (isQueued && matchIndex >= entries.getBaseIndex()) {
+      releaseTurn();
     }
   }
 
@@ -225,6 +252,7 @@ final class FollowerLink {
     matchIndex = Math.min(matchIndex, rejection.retryIndex());
     // Under writes, the base may advance while each probe crosses a slow link.
     if (rejection.rejectedIndex() <= baseIndex && rejection.retryIndex() < baseIndex) {
+      discardSpool();
       startTransfer();
     } else if (!isProbing
         || retryIndex < windowStartIndex
@@ -239,9 +267,9 @@ final class FollowerLink {
   }
 
   private void startTransfer() {
-    if (diskHealth == DiskHealth.HEALTHY) {
+    if (diskHealth == DiskHealth.HEALTHY && tryAcquireTurn()) {
       group.host.incrementCounter("replication.snapshot_transfers_started");
-      endCatchUp();
+      hasGap = false;
       transfer = new SnapshotSender(group, address, leader.allocateTransferId());
       sentIndex = transfer.getSnapshotIndex();
       windowStartIndex = sentIndex;
@@ -250,10 +278,33 @@ final class FollowerLink {
     }
   }
 
+  /** A follower without which the group has no majority waits for no other. */
+  private boolean tryAcquireTurn() {
+    isQueued = true;
+    return group.host.catchUps().tryAcquireTurn(this)
+        || !group
+            .log
+            .getMembership()
+            .hasMajority(member -> !member.equals(address) && leader.isAvailable(member));
+  }
+
+  private void releaseTurn() {
+    if (isQueued) {
+      isQueued = false;
+      group.host.catchUps().releaseTurn(this);
+    }
+  }
+
+  private void discardSpool() {
+    catchUpBytes = 0;
+    hasGap = true;
+    spool.releaseThrough(Long.MAX_VALUE);
+  }
+
   /** Returns false if the next entries have yet to be read from the spool. */
   private boolean collectEntries() {
     if (sentIndex < entries.getBaseIndex()) {
-      return batch.addAll(spool.readEntriesAfter(sentIndex));
+      return tryAcquireTurn() && batch.addAll(spool.readEntriesAfter(sentIndex));
     }
     long index = sentIndex;
     while (index < getLastSendableIndex()

@@ -15,6 +15,7 @@ record HostServices(
     PeerMonitor peers,
     TimeoutExtension timeoutExtension,
     BufferPool entryBuffers,
+    CatchUpQueue catchUps,
     GroupDirectory directory,
     Collection<RaftGroup> groups) {
   Address getLocalAddress() {

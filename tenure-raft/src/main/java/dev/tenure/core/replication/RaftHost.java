@@ -65,6 +65,7 @@ final class RaftHost implements ReplicationHost {
               peers,
               new TimeoutExtension(),
               new BufferPool(),
+              new CatchUpQueue(),
               listener,
               groups.values());
       new ReplicaLoader(recovered, services).loadReplicas(this::addReplica);

@@ -17,6 +17,8 @@ final class SnapshotSender {
   /** The number of chunks that may be sent but not yet written by the follower. */
   static final int WINDOW_CHUNKS = 4;
 
+  private static final int MAX_CHUNK_BYTES = 512 << 10;
+
   /** {@code nextProbeId} is the first probe that was sent after the chunk's last copy. */
   private static final class SentChunk {
     final SnapshotChunk chunk;
@@ -37,6 +39,10 @@ final class SnapshotSender {
   private int nextChunkIndex;
   private boolean isExhausted;
   private long sentBytes;
+
+  /** The log's {@link EntryCache#getTotalBytes} when the last chunk was read. */
+  private long logBytes;
+
   private long nextProbeId = 1;
   private int writtenChunkCount;
   private long firstProbeIdAfterWrite = 1;
@@ -49,6 +55,7 @@ final class SnapshotSender {
     position = group.applier.getAppliedPosition();
     membership = group.log.getMembershipAt(position.index());
     cursor = group.applier.getStateMachine().openSnapshot();
+    logBytes = group.log.getEntries().getTotalBytes();
   }
 
   long getSnapshotIndex() {
@@ -66,7 +73,7 @@ final class SnapshotSender {
 
   void fillWindow() {
     while (!isExhausted && unacknowledgedChunks.size() < WINDOW_CHUNKS) {
-      byte[] data = cursor.readChunk();
+      byte[] data = cursor.readChunk(computeChunkBytes());
       isExhausted = data == null;
       sentBytes += data == null ? 0 : data.length;
       SentChunk sent =
@@ -107,6 +114,14 @@ final class SnapshotSender {
 
   void sendProbe() {
     group.sendMessage(destination, new SnapshotProbe(transferId, nextProbeId++));
+  }
+
+  /** Sends twice as fast as the log grows, since a transfer that is slower never ends. */
+  private int computeChunkBytes() {
+    long previousBytes = logBytes;
+    logBytes = group.log.getEntries().getTotalBytes();
+    return Math.clamp(
+        2 * (logBytes - previousBytes), SnapshotCursor.DEFAULT_CHUNK_BYTES, MAX_CHUNK_BYTES);
   }
 
   private void sendChunk(SentChunk sent) {

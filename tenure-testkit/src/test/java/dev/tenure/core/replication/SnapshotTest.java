@@ -61,6 +61,39 @@ final class SnapshotTest extends ThreeVoterScenario {
   }
 
   @Test
+  void groupsSendTheirSnapshotsToOnePeerInTurn() {
+    PacketFilter chunks = holdSnapshotsOfFourGroups();
+    assertThat(cluster.getCount("replication.snapshot_transfers_started")).isEqualTo(1);
+
+    chunks.releasePackets();
+    cluster.runForMs(100);
+    assertThat(cluster.getCount("replication.snapshots_installed")).isEqualTo(4);
+    leader.host.getGroups().forEach(cluster::awaitConvergence);
+  }
+
+  @Test
+  void groupThatNeedsItsFollowerForAMajorityWaitsForNoOther() {
+    PacketFilter chunks = holdSnapshotsOfFourGroups();
+
+    second.process.crash();
+    cluster.runForMs(1_500);
+
+    assertThat(cluster.getCount("replication.snapshot_transfers_started")).isEqualTo(4);
+    chunks.releasePackets();
+    leader.host.getGroups().forEach(cluster::commitValue);
+  }
+
+  private PacketFilter holdSnapshotsOfFourGroups() {
+    List.of(1, 2, 3).forEach(group -> cluster.createGroup(group, voters));
+    third.process.crash();
+    proposeToGroups(List.of(GROUP, 1, 2, 3), 100, 500);
+    PacketFilter chunks = cluster.holdMessages(leader, third, SnapshotChunk.class);
+    third.restartProcess();
+    cluster.runForMs(1_000);
+    return chunks;
+  }
+
+  @Test
   void followerIsNotCaughtUpDuringASnapshotTransfer() {
     third.process.crash();
     submitLoad(100);

@@ -12,6 +12,7 @@ import dev.tenure.core.replication.ReplicationOptions;
 import dev.tenure.instrument.ApplicationLoader;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
+import dev.tenure.testkit.simulation.NetworkConditions;
 import dev.tenure.testkit.simulation.PacketFilter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,6 +74,55 @@ class SlowHardwareTest {
 
     assertThat(getLagEntries()).isLessThan(4);
     assertThat(cluster.getCounters()).containsEntry("replication.snapshots_installed", 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "30, 1"})
+  void absentFollowerGetsWhatItMissedOrASnapshotWhicheverIsSmaller(
+      int missedMebibytes, long expectedSnapshotCount) {
+    startCluster(MEBIBYTE / 2);
+    for (int index = 0; index < 100; index++) {
+      cluster.await(submitWrite(index % 12, 64)).getOrThrow();
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+    List<String> initialFiles = listSnapshotFiles();
+    follower.losePower();
+    cluster.runFor(Duration.ofSeconds(3));
+    for (int index = 0; index < missedMebibytes; index++) {
+      cluster.await(submitWrite(index % 12, 64)).getOrThrow();
+      cluster.runFor(Duration.ofMillis(200));
+    }
+
+    follower.restart();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(getLagEntries()).isZero();
+    assertThat(cluster.getCounters().getOrDefault("replication.snapshots_installed", 0L))
+        .isEqualTo(expectedSnapshotCount);
+    assertThat(listSnapshotFiles()).hasSameSizeAs(initialFiles);
+    cluster.checkInvariants();
+  }
+
+  /** Four chunks of the default size in each round trip would carry less than is written. */
+  @Test
+  void snapshotOutrunsTheWritesAtALongRoundTrip() {
+    startCluster(MEBIBYTE / 2);
+    for (int index = 0; index < 12; index++) {
+      cluster.await(submitWrite(index, 64)).getOrThrow();
+    }
+    cluster
+        .getNetwork()
+        .setConditions(new NetworkConditions(Duration.ofMillis(50), 0, 0, 0, Duration.ZERO));
+    Clusters.restartEmpty(follower);
+    for (int count = 0; count < 500; count++) {
+      var _ = submitWrite(count % 96, 8);
+      cluster.runFor(Duration.ofMillis(25));
+    }
+
+    // The other snapshot is that of the metadata group.
+    assertThat(cluster.getCounters().get("replication.snapshot_transfers_started")).isEqualTo(2);
+    assertThat(getLagEntries()).isLessThan(20);
   }
 
   /** What happens while the leader holds spooled entries. */
