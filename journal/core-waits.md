@@ -1,5 +1,7 @@
 # A node that waits for its cores
 
+[Leaders stay put](leaders-stay-put.md) limits how often this rule avoids a node.
+
 ## Problem
 On 40 virtual machines, one lost 2.7 of its 4 cores to the hypervisor, took over 100 ms for 42% of its requests, and kept its shards. No node was marked in 11 such clusters.
 [The stall meter](degraded-nodes.md) could not see it, for two reasons:

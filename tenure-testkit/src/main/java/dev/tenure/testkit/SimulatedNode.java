@@ -28,6 +28,7 @@ public final class SimulatedNode {
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final Counters counters = new Counters();
   private NodeConfig config;
+  private ProcessResources process;
   private Duration clockSkew = Duration.ZERO;
 
   SimulatedNode(SimulatedCluster cluster, Address address, NodeConfig config, int loopCount) {
@@ -149,6 +150,11 @@ public final class SimulatedNode {
     forEachThread(thread -> thread.setWorkerCpuShare(share));
   }
 
+  /** Sets whether the current process has yet to compile the code of a leader. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    process.setWarmingUp(isWarmingUp);
+  }
+
   /** Sets how far this machine's wall clock is ahead of the cluster's. */
   public void setClockSkew(Duration skew) {
     clockSkew = skew;
@@ -198,7 +204,7 @@ public final class SimulatedNode {
       loops.add(new SimulatedLoop(cluster, address.withLoop(loops.size()), counters));
     }
     loops.subList(loopCount, loops.size()).clear();
-    ProcessResources process =
+    process =
         new ProcessResources(
             loopCount, new EventLog(EventLog.DEFAULT_SLOW_EVENT_THRESHOLD, cluster::addLogLine));
     loops.forEach(loop -> loop.start(config, process, getWallClockOffset()));

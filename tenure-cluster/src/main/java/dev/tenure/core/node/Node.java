@@ -232,8 +232,7 @@ public final class Node {
    * each attempt, the node redirects clients to the new leaders.
    */
   private void handOverShards(PlacementService placement, int attemptCount, Runnable onDone) {
-    if (attemptCount < MAX_HANDOVER_ATTEMPTS
-        && (placement.handOverShards(attemptCount) || attemptCount == 0)) {
+    if (attemptCount < MAX_HANDOVER_ATTEMPTS && (placement.handOverShards() || attemptCount == 0)) {
       environment
           .scheduler()
           .schedule(

@@ -10,7 +10,6 @@ import dev.tenure.core.placement.LoopLoad.ShardLoad;
 import dev.tenure.core.replication.GroupStatus;
 import dev.tenure.core.replication.PeerStatus;
 import dev.tenure.core.replication.ReplicationHost;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this loop hands over a shard that it leads, and to which replica: to the preferred
- * leader, to a loop with less load, or to any because this node is stopping or avoided.
+ * leader, or to a loop with less load.
  *
  * <p>A handover for load changes no map, so it also works without the metadata group. The shard is
  * then <em>displaced</em>, as after a failover, until its preferred leader has room for it.
@@ -30,48 +29,59 @@ import org.jspecify.annotations.Nullable;
 final class Handovers {
   /**
    * How long a preferred leader must stay healthy to get a shard back, so a flapping one never
-   * does.
+   * does. Like the next constant, it counts samples of the load, which are one second apart.
    */
-  private static final long RETURN_DELAY_NS = SECONDS.toNanos(10);
+  private static final int RETURN_DELAY_SAMPLES = 10;
 
   /** The shards of one node that have events return one at a time, within this period. */
-  private static final long RETURN_PERIOD_NS = SECONDS.toNanos(8);
+  private static final int RETURN_PERIOD_SAMPLES = 8;
 
-  private static final long TRANSFER_RETRY_NS = SECONDS.toNanos(3);
+  /** The time in which a node that can lead has got back the shards for which it has room. */
+  private static final int SETTLING_SAMPLES = RETURN_DELAY_SAMPLES + RETURN_PERIOD_SAMPLES + 1;
 
   /**
    * The samples in a row that must call for a handover, which then also reflect the previous one.
    */
   private static final int CONFIRMATION_SAMPLE_COUNT = 2;
 
+  /**
+   * A busy loop's capacity varies with its neighbors on the host, so one that is not fully
+   * saturated needs a sample for each this many percent of idle time.
+   */
+  private static final int IDLE_PERCENT_PER_SAMPLE = 3;
+
   /** A peer that started no later than this after this loop is as warm. */
   private static final long MAX_START_SKEW_NS = SECONDS.toNanos(3);
 
-  private record Handover(int shard, Address successor) {}
+  private record Handover(int shard, Address successor, int confirmationCount) {}
 
   private final Environment environment;
   private final Address self;
   private final ReplicationHost replication;
   private final LoadMonitor loads;
   private final HealthService health;
+  private final Successors successors;
   private final boolean isBalancerEnabled;
   private final long startNs;
 
-  /** For each shard that is led here while its preferred leader is healthy, when it may return. */
-  private final Map<Integer, Long> returnTimesNs = new HashMap<>();
+  /**
+   * For each shard that is led here while its preferred leader is healthy, how long it has waited.
+   */
+  private final Map<Integer, Integer> returnWaitSamples = new HashMap<>();
 
   /** Shards whose handover was planned while this node led them. They move whatever the load. */
   private final Set<Integer> plannedTransfers = new HashSet<>();
 
-  private final Map<Integer, Integer> evacuationAttemptCounts = new HashMap<>();
+  /** For each peer that could not lead lately, the samples until it may take shards for load. */
+  private final Map<Address, Integer> unsettledPeers = new HashMap<>();
 
-  /** For each peer that could not lead lately, from when it may take shards for load. */
-  private final Map<Address, Long> settleTimesNs = new HashMap<>();
-
-  /** Until then, no handover for load undoes a planned one. */
-  private long sheddingResumeNs;
+  /** The samples until a handover for load may undo a planned one. */
+  private int sheddingPauseSamples;
 
   private int unbalancedSampleCount;
+
+  /** The samples since the start in which this loop was ready to lead. */
+  private long readySampleCount;
 
   Handovers(
       Environment environment,
@@ -84,116 +94,99 @@ final class Handovers {
     this.replication = replication;
     this.loads = loads;
     this.health = health;
+    this.successors = new Successors(replication, health);
     this.isBalancerEnabled = isBalancerEnabled;
     this.startNs = getNowNs();
-    this.sheddingResumeNs = startNs;
   }
 
   /** Records that the map has named the preferred leader of {@code shard} anew. */
   void planTransfer(int shard) {
     plannedTransfers.add(shard);
-    returnTimesNs.remove(shard);
-    sheddingResumeNs = getNowNs() + RETURN_DELAY_NS;
+    returnWaitSamples.remove(shard);
+    sheddingPauseSamples = RETURN_DELAY_SAMPLES;
   }
 
   /** Records that this loop does not lead {@code shard}. */
   void forgetShard(int shard) {
     plannedTransfers.remove(shard);
-    returnTimesNs.remove(shard);
-    evacuationAttemptCounts.remove(shard);
+    returnWaitSamples.remove(shard);
   }
 
-  /** Hands {@code shard}, which this loop leads, to its preferred leader if that is due. */
-  void returnShardWhenDue(int shard, GroupStatus status, ClusterMap map) {
+  /** Tracks the preferred leader of {@code shard}, which this loop leads, and follows any plan. */
+  void checkPreferredLeader(int shard, GroupStatus status, ClusterMap map) {
     Assignment assignment = map.getAssignment(shard);
     Address preferred = assignment.getPreferredLeader();
     if (assignment.version() < status.lastGoalVersion()
-        || findEligibleSuccessors(status).stream()
+        || successors.listEligible(status).stream()
             .noneMatch(peer -> peer.address().equals(preferred))) {
-      if (returnTimesNs.remove(shard) != null) {
+      if (returnWaitSamples.remove(shard) != null) {
         plannedTransfers.remove(shard);
       }
       return;
     }
-    long nowNs = getNowNs();
-    boolean isPlanned = plannedTransfers.contains(shard);
-    long overdueNs =
-        nowNs
-            - returnTimesNs.computeIfAbsent(shard, _ -> nowNs + (isPlanned ? 0 : RETURN_DELAY_NS));
-    if (overdueNs >= 0 && (isPlanned || canReturn(shard, overdueNs, map))) {
-      returnTimesNs.put(shard, nowNs + TRANSFER_RETRY_NS);
-      unbalancedSampleCount = 0;
-      environment.counters().increment("placement.leadership_transfers");
-      replication.transferLeadership(shard, preferred);
+    returnWaitSamples.putIfAbsent(shard, 0);
+    if (plannedTransfers.contains(shard)) {
+      returnShard(shard, map);
     }
   }
 
-  /** Hands over at most one shard for load. Call it after each sample of the load. */
-  void shedLoad(ClusterMap map) {
-    long nowNs = getNowNs();
-    settleTimesNs.values().removeIf(timeNs -> nowNs - timeNs >= 0);
+  /**
+   * Returns the shards that are due, or else sheds at most one. Call it after each sample of the
+   * load.
+   */
+  void balanceLeaders(ClusterMap map) {
+    readySampleCount += loads.getOwnLoad().isReady() ? 1 : 0;
+    sheddingPauseSamples = Math.max(0, sheddingPauseSamples - 1);
+    unsettledPeers.replaceAll((_, sampleCount) -> sampleCount - 1);
+    unsettledPeers.values().removeIf(sampleCount -> sampleCount <= 0);
     for (PeerStatus peer : replication.getPeers()) {
-      if (!isWorking(peer) || !health.isEligibleLeader(peer.address())) {
-        settleTimesNs.put(peer.address(), nowNs + RETURN_DELAY_NS + RETURN_PERIOD_NS);
+      if (!successors.isEligible(peer)) {
+        unsettledPeers.put(peer.address(), SETTLING_SAMPLES);
       }
     }
+    for (int shard : List.copyOf(returnWaitSamples.keySet())) {
+      advanceReturn(shard, map);
+    }
     Handover handover =
-        isBalancerEnabled && nowNs - sheddingResumeNs >= 0 ? findHandoverForLoad(map) : null;
+        isBalancerEnabled && sheddingPauseSamples == 0 ? findHandoverForLoad(map) : null;
     if (handover == null) {
       unbalancedSampleCount = 0;
-    } else if (++unbalancedSampleCount >= CONFIRMATION_SAMPLE_COUNT) {
+    } else if (++unbalancedSampleCount >= handover.confirmationCount()) {
       unbalancedSampleCount = 0;
       environment.counters().increment("placement.leaders_shed");
       replication.transferLeadership(handover.shard(), handover.successor());
     }
   }
 
+  /** Returns the number of the shards that this loop still expects to get back after its start. */
+  long countAwaitedShards(ClusterMap map) {
+    return readySampleCount > SETTLING_SAMPLES
+        ? 0
+        : LoadRules.listPreferringShards(self, map)
+            .map(replication::getStatus)
+            .filter(status -> status == null || !status.isLeader())
+            .count();
+  }
+
   /**
-   * Asks another replica to take over {@code shard}, and returns false if this node does not lead
-   * it or no replica can. A hot shard goes to the replica with the longest uptime. For other
-   * shards, consecutive values of {@code rotation} choose different replicas.
+   * After the delay, a shard's wait counts only the samples that favor its return. So the shards of
+   * a node return one at a time however late that node becomes ready, and noise returns none.
    */
-  boolean handOverShard(int shard, int rotation) {
-    GroupStatus status = replication.getStatus(shard);
-    if (status == null || !self.equals(status.leader())) {
-      return false;
-    }
-    // A degraded node is a better successor than none.
-    List<PeerStatus> successors = findEligibleSuccessors(status);
-    return transferShard(
-        shard, successors.isEmpty() ? findSuccessors(status) : successors, rotation);
-  }
-
-  /** Hands over the shards that this node leads, because it is avoided. Call it repeatedly. */
-  void evacuateShards() {
-    int handoverCount = 0;
-    for (int shard : replication.getGroups()) {
-      GroupStatus status = Objects.requireNonNull(replication.getStatus(shard));
-      if (status.isLeader()) {
-        // A successor that lags is refused, so repeated attempts alternate between them.
-        int attemptCount = evacuationAttemptCounts.merge(shard, 1, Integer::sum);
-        List<PeerStatus> successors = findEligibleSuccessors(status);
-        List<PeerStatus> healthy =
-            successors.stream().filter(peer -> !health.isDegraded(peer.address())).toList();
-        if (attemptCount > 1 && !successors.isEmpty()) {
-          successors = List.of(successors.get(attemptCount % successors.size()));
-        } else if (!healthy.isEmpty()) {
-          successors = healthy;
-        }
-        handoverCount += transferShard(shard, successors, handoverCount) ? 1 : 0;
-      }
-    }
-  }
-
-  private boolean canReturn(int shard, long overdueNs, ClusterMap map) {
-    if (shard == ClusterMap.METADATA_SHARD) {
-      return true;
+  private void advanceReturn(int shard, ClusterMap map) {
+    int waitSamples = returnWaitSamples.merge(shard, 1, Integer::sum) - RETURN_DELAY_SAMPLES;
+    if (waitSamples <= 0) {
+      return;
     }
     ShardLoad load = loads.getOwnLoad().getShardLoad(shard);
-    if (load.messageRate() > 0 && overdueNs < computeReturnOffsetNs(shard, map)) {
-      return false;
+    if (shard != ClusterMap.METADATA_SHARD && !shouldReturn(load, map)) {
+      returnWaitSamples.put(shard, RETURN_DELAY_SAMPLES + Math.max(0, waitSamples - 2));
+    } else if (load.messageRate() == 0 || waitSamples > computeReturnOffset(shard, map)) {
+      returnShard(shard, map);
     }
-    LoopLoad preferred = loads.findPeerLoad(map.getAssignment(shard).getPreferredLeader());
+  }
+
+  private boolean shouldReturn(ShardLoad load, ClusterMap map) {
+    LoopLoad preferred = loads.findPeerLoad(map.getAssignment(load.shard()).getPreferredLeader());
     if (preferred == null) {
       return false;
     }
@@ -202,8 +195,14 @@ final class Handovers {
         : !LoadRules.isStarved(preferred, loads.getOwnLoad());
   }
 
+  private void returnShard(int shard, ClusterMap map) {
+    unbalancedSampleCount = 0;
+    environment.counters().increment("placement.leadership_transfers");
+    replication.transferLeadership(shard, map.getAssignment(shard).getPreferredLeader());
+  }
+
   /** Gives each shard of a node its own part of the period, and each node its own phase. */
-  private static long computeReturnOffsetNs(int shard, ClusterMap map) {
+  private static int computeReturnOffset(int shard, ClusterMap map) {
     Address preferred = map.getAssignment(shard).getPreferredLeader();
     List<Integer> siblings =
         map.getShardIds().stream()
@@ -213,7 +212,7 @@ final class Handovers {
             .toList();
     List<Address> processes = map.getProcesses();
     double phase = (double) processes.indexOf(preferred.getProcess()) / processes.size();
-    return (long) (RETURN_PERIOD_NS * (siblings.indexOf(shard) + phase) / siblings.size());
+    return (int) (RETURN_PERIOD_SAMPLES * (siblings.indexOf(shard) + phase) / siblings.size());
   }
 
   /** Tries the lightest shard first, whose handover delays the fewest events. */
@@ -222,27 +221,38 @@ final class Handovers {
     for (ShardLoad load :
         own.shards().stream().sorted(Comparator.comparingInt(ShardLoad::messageRate)).toList()) {
       Assignment assignment = map.getAssignment(load.shard());
-      boolean isReturnPending =
-          getNowNs() - returnTimesNs.getOrDefault(load.shard(), startNs - RETURN_PERIOD_NS)
-              < RETURN_PERIOD_NS;
+      // Shedding a shard whose return is under way would move it twice.
+      Integer waitSamples = returnWaitSamples.get(load.shard());
+      boolean isReturnPending = waitSamples != null && waitSamples != RETURN_DELAY_SAMPLES;
       boolean isDisplaced = !assignment.getPreferredLeader().equals(self) && !isReturnPending;
-      Address successor = null;
+      Handover handover = null;
       long successorWeight = Long.MAX_VALUE;
       for (PeerStatus peer :
-          findEligibleSuccessors(Objects.requireNonNull(replication.getStatus(load.shard())))) {
+          successors.listWorking(Objects.requireNonNull(replication.getStatus(load.shard())))) {
         LoopLoad peerLoad = loads.findPeerLoad(peer.address());
         if (peerLoad != null
-            && isSettled(peer)
-            && !health.isDegraded(peer.address())
+            && health.isAvailable(peer.address())
             && assignment.replicas().contains(peer.address())
             && peerLoad.sumWeights() < successorWeight
-            && LoadRules.shouldShed(load, isDisplaced, own, peerLoad)) {
-          successor = peer.address();
+            && (health.isMildlyAvoided(peer.address())
+                ? LoadRules.shouldShedToAvoidedLoop(
+                    load, own, LoadRules.countShare(self, map), peerLoad)
+                : isSettled(peer)
+                    && !health.isDegraded(peer.address())
+                    && LoadRules.shouldShed(load, isDisplaced, own, peerLoad))) {
+          int idlePercent =
+              LoadRules.isUneven(load, isDisplaced, own, peerLoad) ? 0 : 100 - own.busyPercent();
+          int sampleCount =
+              Math.clamp(
+                  idlePercent / IDLE_PERCENT_PER_SAMPLE,
+                  CONFIRMATION_SAMPLE_COUNT,
+                  RETURN_DELAY_SAMPLES);
+          handover = new Handover(load.shard(), peer.address(), sampleCount);
           successorWeight = peerLoad.sumWeights();
         }
       }
-      if (successor != null) {
-        return new Handover(load.shard(), successor);
+      if (handover != null) {
+        return handover;
       }
     }
     return null;
@@ -251,38 +261,8 @@ final class Handovers {
   /** A peer that has just started or recovered first gets its own shards, one at a time. */
   private boolean isSettled(PeerStatus peer) {
     long minUptimeNs =
-        Math.min(RETURN_DELAY_NS + RETURN_PERIOD_NS, getNowNs() - startNs - MAX_START_SKEW_NS);
-    return peer.uptimeNs() >= minUptimeNs && !settleTimesNs.containsKey(peer.address());
-  }
-
-  private boolean transferShard(int shard, List<PeerStatus> successors, int rotation) {
-    if (successors.isEmpty()) {
-      return false;
-    }
-    PeerStatus successor =
-        loads.isHot(shard)
-            ? Collections.max(successors, Comparator.comparingLong(PeerStatus::uptimeNs))
-            : successors.get(rotation % successors.size());
-    replication.transferLeadership(shard, successor.address());
-    return true;
-  }
-
-  /** Returns the other voters that are alive and have a working disk, sorted by address. */
-  private List<PeerStatus> findSuccessors(GroupStatus status) {
-    return replication.getPeers().stream()
-        .filter(peer -> status.voters().contains(peer.address()) && isWorking(peer))
-        .sorted(Comparator.comparing(PeerStatus::address))
-        .toList();
-  }
-
-  private List<PeerStatus> findEligibleSuccessors(GroupStatus status) {
-    return findSuccessors(status).stream()
-        .filter(peer -> health.isEligibleLeader(peer.address()))
-        .toList();
-  }
-
-  private static boolean isWorking(PeerStatus peer) {
-    return peer.isAlive() && peer.isDiskHealthy();
+        Math.min(SECONDS.toNanos(SETTLING_SAMPLES), getNowNs() - startNs - MAX_START_SKEW_NS);
+    return peer.uptimeNs() >= minUptimeNs && !unsettledPeers.containsKey(peer.address());
   }
 
   private long getNowNs() {

@@ -18,11 +18,7 @@ final class HealthArbiter {
   /** Covers a report that a lossy link delays, and two that go to a dead relay. */
   private static final long REPORT_TTL_NS = MILLISECONDS.toNanos(1_500);
 
-  /**
-   * A shorter delay takes seconds to measure, so the nodes notice a shared one at different times.
-   */
-  private static final int MIN_URGENT_DELAY_US = 5_000;
-
+  /** A mild delay takes seconds to measure, so the nodes notice a shared one at different times. */
   private static final long SLOW_CONFIRMATION_NS = MILLISECONDS.toNanos(1_200);
 
   private record TimedReport(HealthReport report, long timeNs) {}
@@ -86,7 +82,7 @@ final class HealthArbiter {
     return diagnoses.stream()
         .filter(diagnosis ->
             nowNs - onsetTimesNs.computeIfAbsent(diagnosis.node(), _ -> nowNs)
-                    >= (diagnosis.delayUs() < MIN_URGENT_DELAY_US
+                    >= (diagnosis.isMild()
                         ? SLOW_CONFIRMATION_NS
                         : HealthService.REPORT_INTERVAL_NS)
                 || table.isAvoided(diagnosis.node(), nowNs))

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The symptoms that {@code node} observes. A node without any sends no report.
  *
  * @param stallWindows one for each window of the {@link StallMeter}, shortest first, or none
- * @param coreWaitUs its median stall, which is positive exactly if its replicas are under load
+ * @param coreWaitUs its median stall, which is positive exactly if its replicas are under load, and
+ *     its compilers do not compete with it for a warm-up
  * @param isUnreachable whether its peers, or their clients, cannot connect to it
  * @param leadsHotShard whether its handover would delay many events
  */

@@ -107,10 +107,15 @@ final class HealthService {
     return verdict != null && verdict.isDegraded(getNowNs());
   }
 
-  /** Returns whether {@code peer} is neither avoided, stopping nor known to be out of reach. */
-  boolean isEligibleLeader(Address peer) {
-    return !isAvoided(peer)
-        && !links.isSilent(peer)
+  /** Returns whether {@code node} is avoided, but for a fault with which it could lead a little. */
+  boolean isMildlyAvoided(Address node) {
+    Verdict verdict = table.findVerdict(node);
+    return verdict != null && verdict.isAvoided(getNowNs()) && verdict.diagnosis().isMild();
+  }
+
+  /** Returns whether {@code peer} is neither stopping nor known to be out of reach. */
+  boolean isAvailable(Address peer) {
+    return !links.isSilent(peer)
         && replication.getPeers().stream()
             .noneMatch(status -> status.isStopping() && status.address().equals(peer));
   }
@@ -201,7 +206,9 @@ final class HealthService {
         new HealthReport(
             self,
             stalls.summarizeWindows(),
-            loads.isUnderLoad() ? Math.max(1, stalls.computeMedianStallUs()) : 0,
+            loads.isUnderLoad() && !environment.process().isWarmingUp()
+                ? Math.max(1, stalls.computeMedianStallUs())
+                : 0,
             links.listFaults(),
             listeners.isUnreachable(),
             loads.hasHotShard());
@@ -259,7 +266,7 @@ final class HealthService {
       lastVerdicts = message;
       lastVerdictsNs = nowNs;
       table.replaceVerdicts(
-          message.verdicts().stream().map(verdict -> verdict.shiftTime(nowNs)).toList());
+          message.verdicts().stream().map(verdict -> verdict.shiftTime(nowNs)).toList(), nowNs);
       applyOwnVerdict();
     }
   }

@@ -6,6 +6,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.placement.LoopLoad.ShardLoad;
+import dev.tenure.core.replication.GroupStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -55,7 +56,10 @@ final class LoadMonitor {
   }
 
   /** Measures the load since the previous call, and reports it if any loop may need it. */
-  void sampleLoad(ClusterMap map, List<Integer> hostedShards, List<Integer> ledShards) {
+  void sampleLoad(ClusterMap map, List<GroupStatus> replicas) {
+    List<Integer> hostedShards = replicas.stream().map(GroupStatus::group).toList();
+    List<Integer> ledShards =
+        replicas.stream().filter(GroupStatus::isLeader).map(GroupStatus::group).toList();
     long nowNs = environment.scheduler().getNowNs();
     long cpuNs = environment.scheduler().getCpuTimeNs();
     double seconds = Math.max(1, nowNs - sampleNs) / 1e9;
@@ -76,10 +80,16 @@ final class LoadMonitor {
         (1 - FOLLOWER_COST_RATIO)
             * cpuNsPerSecond
             / Math.max(1, ledRate + FOLLOWER_COST_RATIO * followedRate);
+    isUnderLoad = ledRate + followedRate >= MIN_LOADED_RATE;
+    boolean isReady =
+        !environment.process().isWarmingUp()
+            && replicas.stream().allMatch(status -> status.leader() == null || status.isCaughtUp());
     ownLoad =
         new LoopLoad(
-            ledLoads, (int) (cpuNsPerSecond / 1e7), (int) messageCostNs, computeCpuPercent());
-    isUnderLoad = ledRate + followedRate >= MIN_LOADED_RATE;
+            ledLoads,
+            (int) (cpuNsPerSecond / 1e7),
+            (int) messageCostNs,
+            isReady || !isUnderLoad ? computeCpuPercent() : LoopLoad.NOT_READY);
     messageCounts = counts;
     sampleNs = nowNs;
     sampleCpuNs = cpuNs;
@@ -94,6 +104,7 @@ final class LoadMonitor {
     boolean awaitsShards =
         ledRate == 0
             && isUnderLoad
+            && isReady
             && hostedShards.stream()
                 .anyMatch(shard -> isPreferred(self, shard, map) && !ledShards.contains(shard));
     // A peer's result means something only in comparison with this loop's.
@@ -108,6 +119,11 @@ final class LoadMonitor {
     peerReports.put(peer, new PeerReport(message, environment.scheduler().getNowNs()));
   }
 
+  /** Takes {@code load} for that of {@code peer}, until its next report. */
+  void predictPeerLoad(Address peer, LoopLoad load) {
+    recordPeerLoad(peer, new ClusterMessage.Load(load, /* needsAnswer= */ false));
+  }
+
   LoopLoad getOwnLoad() {
     return ownLoad;
   }
@@ -118,12 +134,8 @@ final class LoadMonitor {
     return report == null ? null : report.message().load();
   }
 
-  boolean isHot(int shard) {
-    return ownLoad.getShardLoad(shard).messageRate() >= LoadRules.MIN_HOT_RATE;
-  }
-
   boolean hasHotShard() {
-    return ownLoad.shards().stream().anyMatch(load -> isHot(load.shard()));
+    return ownLoad.shards().stream().anyMatch(ShardLoad::isHot);
   }
 
   /** Returns whether the shards that this loop leads or follows have more than a few events. */
@@ -147,12 +159,13 @@ final class LoadMonitor {
   private boolean isAnyPeerShortOfCpu() {
     return peerReports.values().stream()
         .map(report -> report.message().load())
+        .filter(LoopLoad::isReady)
         .anyMatch(load ->
             load.cpuPercent() <= LoadRules.MAX_STARVED_CPU_PERCENT && load.sumMessageRates() == 0);
   }
 
   private void recordCpuShare(double share) {
-    cpuPercents.addLast((int) (100 * share));
+    cpuPercents.addLast(Math.max(1, (int) (100 * share)));
     if (cpuPercents.size() > CPU_TEST_COUNT) {
       cpuPercents.removeFirst();
     }

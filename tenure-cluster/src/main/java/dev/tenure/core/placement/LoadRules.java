@@ -1,6 +1,9 @@
 package dev.tenure.core.placement;
 
+import dev.tenure.core.environment.Address;
+import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.placement.LoopLoad.ShardLoad;
+import java.util.stream.Stream;
 
 /**
  * Decides from the loads of two loops whether a shard's leader should move between them. Each move
@@ -20,10 +23,48 @@ final class LoadRules {
   /** Covers the noise of one second's measurement. */
   private static final int MARGIN_PERCENT = 10;
 
+  /** A loop that is at least this busy has no room for further shards. */
+  private static final int MIN_BUSY_PERCENT = MIN_SATURATED_PERCENT - MARGIN_PERCENT;
+
   /** A loop that gets no more of a core than this is starved, unless its peer is too. */
   static final int MAX_STARVED_CPU_PERCENT = 50;
 
+  /** A loop that leads more than this multiple of its share is worse off than a mildly slow one. */
+  private static final int MAX_SHARE_RATIO = 2;
+
   private LoadRules() {}
+
+  /** Returns the groups whose preferred leader is {@code loop}. */
+  static Stream<Integer> listPreferringShards(Address loop, ClusterMap map) {
+    return map.getHostedShards(loop).stream()
+        .filter(shard -> map.getAssignment(shard).getPreferredLeader().equals(loop));
+  }
+
+  /** Returns how many shards {@code loop} leads in a healthy cluster, or 1 if none. */
+  static long countShare(Address loop, ClusterMap map) {
+    return Math.max(
+        1,
+        listPreferringShards(loop, map)
+            .filter(shard -> shard != ClusterMap.METADATA_SHARD)
+            .count());
+  }
+
+  /** Returns whether {@code shard} is better off on {@code peer} than on a mildly avoided loop. */
+  static boolean canRelieveAvoidedLoop(ShardLoad shard, LoopLoad peer, long peerShare) {
+    return shard.isHot()
+        || (peer.shards().size() < MAX_SHARE_RATIO * peerShare
+            && peer.predictBusyPercent(shard) < MIN_BUSY_PERCENT - MARGIN_PERCENT);
+  }
+
+  /** Returns whether {@code source} has so much load that a mildly avoided loop must take some. */
+  static boolean shouldShedToAvoidedLoop(
+      ShardLoad shard, LoopLoad source, long sourceShare, LoopLoad destination) {
+    return !shard.isHot()
+        && destination.isReady()
+        && (source.shards().size() > MAX_SHARE_RATIO * sourceShare
+            || (source.busyPercent() >= MIN_BUSY_PERCENT
+                && shouldShed(shard, /* isDisplaced= */ true, source, destination)));
+  }
 
   /**
    * Returns whether {@code source} should give {@code shard} to {@code destination}.
@@ -35,20 +76,24 @@ final class LoadRules {
     if (isDominant(shard, source) || isStarved(destination, source)) {
       return false;
     }
+    return isUneven(shard, isDisplaced, source, destination)
+        || (source.busyPercent() >= MIN_SATURATED_PERCENT
+            && 100L * shard.messageRate() >= MARGIN_PERCENT / 2 * source.sumMessageRates()
+            && source.shards().stream()
+                .anyMatch(other ->
+                    other.shard() != shard.shard() && other.messageRate() >= shard.messageRate())
+            && destination.predictBusyPercent(shard)
+                < Math.min(MIN_SATURATED_PERCENT, source.busyPercent() - MARGIN_PERCENT));
+  }
+
+  /** Returns whether the rates alone call for a handover, and not the noisier CPU time. */
+  static boolean isUneven(
+      ShardLoad shard, boolean isDisplaced, LoopLoad source, LoopLoad destination) {
     boolean hasDominantShard = source.shards().stream().anyMatch(load -> isDominant(load, source));
     long gap = source.sumWeights() - destination.sumWeights() - shard.getWeight();
-    if ((isDisplaced || hasDominantShard)
+    return (isDisplaced || hasDominantShard)
         && 100 * gap > MARGIN_PERCENT * source.sumWeights()
-        && hasRoom(destination.predictBusyPercent(shard), source)) {
-      return true;
-    }
-    return source.busyPercent() >= MIN_SATURATED_PERCENT
-        && 100L * shard.messageRate() >= MARGIN_PERCENT / 2 * source.sumMessageRates()
-        && source.shards().stream()
-            .anyMatch(other ->
-                other.shard() != shard.shard() && other.messageRate() >= shard.messageRate())
-        && destination.predictBusyPercent(shard)
-            < Math.min(MIN_SATURATED_PERCENT, source.busyPercent() - MARGIN_PERCENT);
+        && hasRoom(destination.predictBusyPercent(shard), source);
   }
 
   /** Returns whether {@code source} should return {@code shard} to its {@code preferred} leader. */
@@ -71,6 +116,6 @@ final class LoadRules {
   }
 
   private static boolean hasRoom(long busyPercent, LoopLoad source) {
-    return busyPercent < Math.max(MIN_SATURATED_PERCENT - MARGIN_PERCENT, source.busyPercent());
+    return busyPercent < Math.max(MIN_BUSY_PERCENT, source.busyPercent());
   }
 }

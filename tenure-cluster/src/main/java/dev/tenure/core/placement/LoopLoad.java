@@ -3,6 +3,7 @@ package dev.tenure.core.placement;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.codec.ByteWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The load of one loop in its last second.
@@ -11,7 +12,8 @@ import java.util.List;
  * @param busyPercent its CPU time, in percent of one core
  * @param messageCostNs the CPU time that each further message of a shard would cost it as the
  *     leader
- * @param cpuPercent how much of a core it can get, or 100 if it has not tested that
+ * @param cpuPercent how much of a core it can get, or 100 if it has not tested that, or {@link
+ *     #NOT_READY}
  */
 record LoopLoad(List<ShardLoad> shards, int busyPercent, int messageCostNs, int cpuPercent) {
   /** The requests and messages per second of one shard's leader. */
@@ -19,10 +21,20 @@ record LoopLoad(List<ShardLoad> shards, int busyPercent, int messageCostNs, int 
     /** An idle shard weighs as much as this rate, so idle loops compare their shard counts. */
     private static final int IDLE_WEIGHT = 100;
 
+    boolean isHot() {
+      return messageRate >= LoadRules.MIN_HOT_RATE;
+    }
+
     long getWeight() {
       return (long) IDLE_WEIGHT + messageRate;
     }
   }
+
+  /**
+   * The {@link #cpuPercent} of a loop under load that still catches up or warms up. Its peers treat
+   * it as starved, and give it no shard.
+   */
+  static final int NOT_READY = 0;
 
   static final LoopLoad IDLE = new LoopLoad(List.of(), 0, 0, 100);
 
@@ -41,6 +53,19 @@ record LoopLoad(List<ShardLoad> shards, int busyPercent, int messageCostNs, int 
         .writeVarInt(busyPercent)
         .writeVarInt(messageCostNs)
         .writeVarInt(cpuPercent);
+  }
+
+  /** Returns this load with {@code added} among its shards. */
+  LoopLoad addShard(ShardLoad added) {
+    return new LoopLoad(
+        Stream.concat(shards.stream(), Stream.of(added)).toList(),
+        (int) predictBusyPercent(added),
+        messageCostNs,
+        cpuPercent);
+  }
+
+  boolean isReady() {
+    return cpuPercent != NOT_READY;
   }
 
   long sumMessageRates() {

@@ -18,12 +18,15 @@ import org.jspecify.annotations.Nullable;
  * of the metadata group and, while that replica leads, the {@link Controller}. Event loop only.
  */
 public final class PlacementService {
+  /** The number of the shards that a node has yet to get back after its start. */
+  public static final String AWAITED_SHARDS_GAUGE = "placement.awaited_shards";
+
   private final MapService maps;
   private final ReplicationHost replication;
   private final LocalShards shards;
   private final HealthService health;
   private final LoadMonitor loads;
-  private final Handovers handovers;
+  private final Evacuator evacuator;
   private final Reconciler reconciler;
   private final MetadataStateMachine metadata;
 
@@ -38,7 +41,9 @@ public final class PlacementService {
     this.shards = shards;
     this.loads = new LoadMonitor(environment, maps, shards);
     this.health = new HealthService(environment, maps, replication, loads);
-    this.handovers =
+    this.evacuator =
+        new Evacuator(environment.network().getLocalAddress(), replication, loads, health);
+    Handovers handovers =
         new Handovers(environment, replication, loads, health, options.isBalancerEnabled());
     this.reconciler = new Reconciler(environment, replication, shards, maps, loads, handovers);
     this.metadata =
@@ -50,7 +55,7 @@ public final class PlacementService {
   public void start() {
     maps.setPlacementHandler(this::handleMessage);
     reconciler.start();
-    health.start(handovers::evacuateShards);
+    health.start(() -> evacuator.evacuateShards(getMap(), /* isStopping= */ false));
   }
 
   public void updateMap(ClusterMap map) {
@@ -105,22 +110,19 @@ public final class PlacementService {
 
   /**
    * Asks other replicas to take over the shards that this node leads, and to return none until it
-   * restarts. Returns whether it asked any. A successor that lags is refused, so {@code
-   * attemptCount} varies the choice.
+   * restarts. Returns whether it asked any.
    */
-  public boolean handOverShards(int attemptCount) {
+  public boolean handOverShards() {
     replication.announceStop();
-    int handoverCount = 0;
-    for (int shard : replication.getGroups()) {
-      if (handovers.handOverShard(shard, attemptCount == 0 ? handoverCount : attemptCount)) {
-        handoverCount++;
-      }
-    }
-    return handoverCount > 0;
+    return evacuator.evacuateShards(getMap(), /* isStopping= */ true);
+  }
+
+  private ClusterMap getMap() {
+    return Objects.requireNonNull(maps.getMap());
   }
 
   private void handleMessage(Address sender, ClusterMessage message) {
-    ClusterMap map = Objects.requireNonNull(maps.getMap());
+    ClusterMap map = getMap();
     Controller controller = getController();
     if (message instanceof Poll && getDiskFailure() == null) {
       maps.sendMessage(sender, reconciler.createNodeReport());

@@ -53,6 +53,10 @@ final class Reconciler {
   }
 
   void start() {
+    environment
+        .counters()
+        .registerGauge(
+            PlacementService.AWAITED_SHARDS_GAUGE, () -> handovers.countAwaitedShards(map));
     updateMap(map);
     reconcilePeriodically();
   }
@@ -101,7 +105,7 @@ final class Reconciler {
       maps.sendToAll(map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(), createNodeReport());
     }
     replication.changeMembers(shard, assignment.replicas(), assignment.version());
-    handovers.returnShardWhenDue(shard, status, map);
+    handovers.checkPreferredLeader(shard, status, map);
   }
 
   ClusterMessage.Report createNodeReport() {
@@ -162,16 +166,14 @@ final class Reconciler {
   }
 
   private void reconcilePeriodically() {
-    List<Integer> hostedShards =
-        listKnownGroups().stream().filter(shard -> shard != ClusterMap.METADATA_SHARD).toList();
     loads.sampleLoad(
         map,
-        hostedShards,
-        hostedShards.stream()
-            .filter(shard -> Objects.requireNonNull(replication.getStatus(shard)).isLeader())
+        listKnownGroups().stream()
+            .filter(shard -> shard != ClusterMap.METADATA_SHARD)
+            .map(shard -> Objects.requireNonNull(replication.getStatus(shard)))
             .toList());
     listKnownGroups().forEach(this::reconcileShard);
-    handovers.shedLoad(map);
+    handovers.balanceLeaders(map);
     if (map.findMember(self) == null && !listKnownGroups().isEmpty()) {
       // A recovered map can lack this node, which the controller then does not poll.
       maps.sendToAll(map.getAssignment(ClusterMap.METADATA_SHARD).getHosts(), createNodeReport());
@@ -197,6 +199,7 @@ final class Reconciler {
       return;
     }
     environment.counters().increment("placement.replicas_deleted");
+    handovers.forgetShard(shard);
     replication.removeGroup(shard);
     if (shard != ClusterMap.METADATA_SHARD) {
       shards.removeShard(shard);

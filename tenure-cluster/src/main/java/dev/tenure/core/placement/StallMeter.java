@@ -95,9 +95,13 @@ final class StallMeter {
   private void recordTick(long stallNs) {
     long nowNs = scheduler.getNowNs();
     long cpuNs = scheduler.getCpuTimeNs() - startCpuNs;
-    stallsUs[nextIndex] = (int) Math.min(stallNs / 1000, MAX_STALL_US);
+    // A backlog lengthens a tick's stall with its lateness, and would do so on the next leader too.
+    // So a late tick counts only by how much longer the loop stood still than it worked.
+    long latenessNs = nowNs - dueNs;
+    long workNs = latenessNs / 1000 < MIN_STALL_US ? 0 : Math.max(0, latenessNs - stallNs);
+    stallsUs[nextIndex] = Math.clamp((stallNs - workNs) / 1000, 0, MAX_STALL_US);
     nextIndex = (nextIndex + 1) % stallsUs.length;
-    if (nowNs - dueNs >= MIN_PAUSE_NS || 4 * cpuNs > 3 * (nowNs - startNs)) {
+    if (latenessNs >= MIN_PAUSE_NS || 4 * cpuNs > 3 * (nowNs - startNs)) {
       lastBusyNs = nowNs;
     }
     pausedNs = getPausedNs();

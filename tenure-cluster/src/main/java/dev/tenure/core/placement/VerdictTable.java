@@ -22,10 +22,14 @@ final class VerdictTable {
   private static final long MIN_BACKOFF_NS = SECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NS = MINUTES.toNanos(5);
 
+  /** The return of its leaders gains less than a relapse costs, if a node's fault is mild. */
+  private static final int MILD_BACKOFF_FACTOR = 8;
+
   /** A node without a diagnosis for this long starts again at the minimum backoff. */
   private static final long VERDICT_TTL_NS = 2 * MAX_BACKOFF_NS;
 
   private final Map<Address, Verdict> verdicts = new TreeMap<>();
+  private final AvoidanceHistory history = new AvoidanceHistory();
 
   @Nullable Verdict findVerdict(Address node) {
     return verdicts.get(node.getProcess());
@@ -40,9 +44,9 @@ final class VerdictTable {
     return List.copyOf(verdicts.values());
   }
 
-  void replaceVerdicts(List<Verdict> newVerdicts) {
+  void replaceVerdicts(List<Verdict> newVerdicts, long nowNs) {
     verdicts.clear();
-    newVerdicts.forEach(verdict -> verdicts.put(verdict.getNode(), verdict));
+    newVerdicts.forEach(verdict -> putVerdict(verdict, nowNs));
   }
 
   /**
@@ -53,13 +57,14 @@ final class VerdictTable {
     verdicts.values().removeIf(verdict -> nowNs - verdict.timeNs() > VERDICT_TTL_NS);
     for (Diagnosis diagnosis : diagnoses) {
       Verdict old = verdicts.get(diagnosis.node());
-      verdicts.put(
-          diagnosis.node(),
-          new Verdict(
-              diagnosis,
-              nowNs,
-              old == null ? 0 : old.backoffNs(),
-              isAvoided(diagnosis.node(), nowNs)));
+      boolean isAvoided = isAvoided(diagnosis.node(), nowNs);
+      long backoffNs = old == null ? 0 : old.backoffNs();
+      if (old != null && isAvoided && old.isDegraded(nowNs) && diagnosis.isMild()) {
+        // A mild symptom fades without leaders or load, so the longer it lasts, the less its
+        // absence proves.
+        backoffNs = Math.min(backoffNs + nowNs - old.timeNs(), MAX_BACKOFF_NS);
+      }
+      putVerdict(new Verdict(diagnosis, nowNs, backoffNs, isAvoided), nowNs);
     }
     List<Verdict> candidates =
         verdicts.values().stream()
@@ -68,6 +73,9 @@ final class VerdictTable {
             .toList();
     int slotCount = Math.max(1, map.getActiveProcesses().size() / NODES_PER_SLOT);
     for (Verdict candidate : candidates) {
+      if (!history.isExceptional(candidate.diagnosis(), slotCount, nowNs)) {
+        continue;
+      }
       List<Verdict> holders =
           verdicts.values().stream().filter(verdict -> verdict.isAvoided(nowNs)).toList();
       List<Verdict> rivals =
@@ -75,10 +83,20 @@ final class VerdictTable {
       if (rivals.isEmpty()
           ? tryFreeSlot(candidate.diagnosis(), holders, slotCount, nowNs)
           : tryFreeSlot(candidate.diagnosis(), rivals, 1, nowNs)) {
-        long backoffNs = Math.clamp(2 * candidate.backoffNs(), MIN_BACKOFF_NS, MAX_BACKOFF_NS);
-        verdicts.put(
-            candidate.getNode(), new Verdict(candidate.diagnosis(), nowNs, backoffNs, true));
+        long backoffNs =
+            Math.clamp(
+                (candidate.diagnosis().isMild() ? MILD_BACKOFF_FACTOR : 2) * candidate.backoffNs(),
+                MIN_BACKOFF_NS,
+                MAX_BACKOFF_NS);
+        putVerdict(new Verdict(candidate.diagnosis(), nowNs, backoffNs, true), nowNs);
       }
+    }
+  }
+
+  private void putVerdict(Verdict verdict, long nowNs) {
+    verdicts.put(verdict.getNode(), verdict);
+    if (verdict.hasSlot() && verdict.isDegraded(nowNs)) {
+      history.recordDiagnosis(verdict.diagnosis(), nowNs);
     }
   }
 

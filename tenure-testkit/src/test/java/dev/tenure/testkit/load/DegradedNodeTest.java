@@ -206,6 +206,62 @@ class DegradedNodeTest {
   }
 
   @Test
+  void leadersDoNotFollowStallsThatWanderBetweenNodes() {
+    startLoad(6);
+    cluster.getNodes().forEach(node -> node.setMessageCost(MESSAGE_COST));
+    for (SimulatedNode node : cluster.getNodes()) {
+      Runnable repair = throttle(node, 2, 4);
+      load.runPhase(RATE, 5_000);
+      repair.run();
+      load.runPhase(RATE, 8_000);
+    }
+    // The second and third may be far worse than the first, as their stalls are random.
+    assertThat(countEvents("placement.avoidances")).isBetween(2L, 3L);
+
+    SimulatedNode starvedNode = cluster.getNodes().getLast();
+    throttle(starvedNode, 10, 90);
+    load.runPhase(RATE, 3_000);
+    assertThat(countLedShards(starvedNode)).isZero();
+  }
+
+  @Test
+  void nodeThatHasLongWaitedForCoresStaysAvoidedThroughAnIdlePeriod() {
+    startLoad(3);
+    hotNode.setMessageCost(MESSAGE_COST);
+    throttle(hotNode, 3, 6);
+    load.runPhase(RATE, 30_000);
+
+    cluster.runFor(Duration.ofSeconds(25));
+
+    assertThat(listDegradedNodes()).isEmpty();
+    assertThat(countLedShards(hotNode)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatWaitsForCoresSparesTheLastOtherOneAThreefoldShare(boolean isAvoidedFirst) {
+    startLoad(12);
+    List<SimulatedNode> cell =
+        cluster.getNodes().stream()
+            .filter(
+                node -> hotNode.getNode().getMap().getAssignment(3).isHostedBy(node.getAddress()))
+            .toList();
+    cluster.getNodes().forEach(node -> node.setMessageCost(MESSAGE_COST));
+    List<Runnable> faults = List.of(() -> throttle(cell.getFirst(), 3, 6), cell.get(1)::crash);
+
+    for (Runnable fault : isAvoidedFirst ? faults : faults.reversed()) {
+      fault.run();
+      load.runPhase(2 * RATE, 8_000);
+    }
+    long electionCount = countEvents("replication.elections_won");
+    load.runPhase(2 * RATE, 5_000);
+
+    assertThat(listAvoidedNodes()).containsExactly(cell.getFirst());
+    assertThat(countLedShards(cell.getLast())).isEqualTo(4);
+    assertThat(countEvents("replication.elections_won")).isEqualTo(electionCount);
+  }
+
+  @Test
   void atMostAFifthOfTheNodesAreAvoidedAndAllAreReported() {
     startLoad(12);
     List<SimulatedNode> slowNodes =

@@ -3,6 +3,7 @@ package dev.tenure.testkit.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.Ref;
+import dev.tenure.core.placement.PlacementService;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import java.time.Duration;
@@ -71,9 +72,41 @@ class LeaderLoadTest {
     assertThat(Clusters.getLedShards(node)).isEmpty();
 
     node.setWorkerCpuShare(1);
-    cluster.runFor(Duration.ofSeconds(6));
-    assertThat(Clusters.getLedShards(node)).containsExactly(1, 4);
+    assertShardsReturnOneAtATime(node);
     verifyLoads();
+  }
+
+  @Test
+  void nodeGetsNoShardBackUntilItHasWarmedUp() {
+    startCluster(_ -> 50);
+    SimulatedNode node = cluster.awaitLeader(1);
+    node.execute(() -> node.getNode().handOverLeadership(node::crash));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    node.restart();
+    node.setWarmingUp(true);
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(Clusters.getLedShards(node)).isEmpty();
+    assertThat(countAwaitedShards(node)).isEqualTo(2);
+
+    node.setWarmingUp(false);
+    assertShardsReturnOneAtATime(node);
+    assertThat(countAwaitedShards(node)).isZero();
+    verifyLoads();
+  }
+
+  @Test
+  void restartedNodeStopsAwaitingAHotShardThatStaysAway() {
+    startCluster(shard -> shard == 1 ? HOT_RATE : 50);
+    SimulatedNode node = cluster.awaitLeader(1);
+    node.execute(() -> node.getNode().handOverLeadership(node::crash));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    node.restart();
+    cluster.runFor(Duration.ofSeconds(22));
+
+    assertThat(Clusters.getLedShards(node)).doesNotContain(1);
+    assertThat(countAwaitedShards(node)).isZero();
   }
 
   @Test
@@ -159,6 +192,19 @@ class LeaderLoadTest {
   private List<Ref<TreeNode>> createChildren(List<Ref<TreeNode>> roots) {
     roots.forEach(root -> cluster.getClient().call(root, TreeNode::addChildren, 1));
     return roots.stream().map(root -> Ref.of(TreeNode.class, root.getId() + ".0")).toList();
+  }
+
+  private void assertShardsReturnOneAtATime(SimulatedNode node) {
+    for (int step = 0; step < 5; step++) {
+      int previousCount = Clusters.getLedShards(node).size();
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(Clusters.getLedShards(node).size() - previousCount).isBetween(0, 1);
+    }
+    assertThat(Clusters.getLedShards(node)).containsExactly(1, 4);
+  }
+
+  private static long countAwaitedShards(SimulatedNode node) {
+    return node.getCounters().readGauges().get(PlacementService.AWAITED_SHARDS_GAUGE);
   }
 
   private void verifyLoads() {
