@@ -18,7 +18,7 @@ final class UpgradeCommand {
     try (AdminSession session = cluster.openAdminSession()) {
       ClusterMap map =
           new RollingUpgrade(new ClusterOperator(session))
-              .awaitSafeStop(waitOption.getTimeout())
+              .awaitReturnedLeaders(waitOption.getTimeout())
               .map();
       System.out.println("One node may be stopped now.");
       if (map.assignments().stream().anyMatch(assignment -> assignment.replicas().size() < 3)) {

@@ -4,6 +4,7 @@ import dev.tenure.core.environment.Address;
 import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.node.MapEditRequest;
 import dev.tenure.core.node.NodeStatus;
+import dev.tenure.core.placement.PlacementService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,18 @@ public final class RollingUpgrade {
         "the recovery that must precede the stop of a node",
         timeout,
         status -> status.getProblems().isEmpty());
+  }
+
+  /**
+   * Like {@link #awaitSafeStop}, but also waits until each restarted node has got back its leaders,
+   * so that the next stop does not hand it several at once.
+   */
+  public ClusterStatus awaitReturnedLeaders(Duration timeout) throws IOException {
+    return operator.awaitStatus(
+        "the recovery that must precede the stop of a node",
+        timeout,
+        status -> listStopBlockers(status).isEmpty(),
+        RollingUpgrade::listStopBlockers);
   }
 
   /**
@@ -65,6 +78,18 @@ public final class RollingUpgrade {
           "no call was made, since a node with the previous build could repeat calls; upgrade every node first: "
               + String.join("; ", blockers));
     }
+  }
+
+  private static List<String> listStopBlockers(ClusterStatus status) {
+    List<String> blockers = new ArrayList<>(status.getProblems());
+    status
+        .nodes()
+        .forEach((address, node) -> {
+          if (node.gauges().getOrDefault(PlacementService.AWAITED_SHARDS_GAUGE, 0L) > 0) {
+            blockers.add("node %s has yet to get back the shards that it led".formatted(address));
+          }
+        });
+    return blockers;
   }
 
   private static List<String> listFinalizationBlockers(ClusterStatus status) {
