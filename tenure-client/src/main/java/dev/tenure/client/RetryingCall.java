@@ -1,5 +1,6 @@
 package dev.tenure.client;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.core.client.Completion;
 import dev.tenure.core.client.Submission;
 import java.time.Duration;
@@ -64,7 +65,10 @@ final class RetryingCall implements Consumer<Completion> {
       return;
     }
     try {
-      connection.submit(submission, this);
+      boolean followsOverload =
+          previous.status() == Completion.Status.REFUSED
+              && previous.getRefusal().getCode() == RefusalCode.OVERLOADED;
+      connection.submit(submission.withFollowsOverload(followsOverload), this);
     } catch (IllegalStateException unused) {
       callback.accept(previous); // The client was closed meanwhile.
     }

@@ -45,6 +45,15 @@ class RetryingCallTest {
   }
 
   @Test
+  void onlyARetryAfterAnOverloadMayBeRefusedByTheClient() {
+    runCall("key", createRefusal(0), UNKNOWN, COMMIT);
+
+    assertThat(connection.submissions)
+        .extracting(Submission::followsOverload)
+        .containsExactly(false, true, false);
+  }
+
+  @Test
   void doesNotRetryOtherOutcomes() {
     Completion tooLarge = Completion.createRefusal(null, RefusalCause.EVENT_SIZE.createRefusal(""));
     Completion expiry = new Completion(Completion.Status.EXPIRED, null, 0, new byte[0]);
@@ -79,6 +88,7 @@ class RetryingCallTest {
   /** Gives the scripted answers at once, and is closed after the last. */
   private static final class ScriptedConnection implements Connection {
     final Deque<Completion> answers = new ArrayDeque<>();
+    final List<Submission> submissions = new ArrayList<>();
     final List<Long> delaysMs = new ArrayList<>();
     private long nowNs;
 
@@ -87,6 +97,7 @@ class RetryingCallTest {
       if (answers.isEmpty()) {
         throw new IllegalStateException("the client is closed");
       }
+      submissions.add(submission);
       callback.accept(answers.remove());
     }
 

@@ -171,13 +171,48 @@ class ClientProtocolTest {
   }
 
   @Test
-  void silentLeaderIsSuspectedAfter100Milliseconds() {
+  void silentLeaderIsSuspectedWhenTheDetectorSuspectsItsNode() {
     submitEvent();
     cluster.isAnsweringProbes = false;
-    cluster.runFor(90);
+    cluster.runFor(240);
     assertThat(cluster.suspicionCount).isZero();
-    cluster.runFor(30);
+    cluster.runFor(50);
     assertThat(cluster.suspicionCount).isPositive();
+  }
+
+  @Test
+  void slowLeaderIsNeitherSuspectedNorProbed() {
+    cluster.isSaturated = true;
+    submitEvent();
+    cluster.isQueueingProbes = true;
+    cluster.runFor(3_000);
+
+    assertThat(cluster.suspicionCount).isZero();
+    assertThat(cluster.probeCount).isOne();
+    assertThat(cluster.sent).hasSize(1);
+  }
+
+  @Test
+  void liveNodeThatAnswersNoProbeIsSuspected() {
+    cluster.isQueueingProbes = true;
+    submitEvent();
+    cluster.runFor(1_600);
+
+    assertThat(cluster.suspicionCount).isPositive();
+    assertThat(cluster.probeCount).isEqualTo(3);
+  }
+
+  @Test
+  void requestsThatTheLeaderHasReadDoNotLimitLaterOnes() {
+    for (int count = 0; count < 2_000; count++) {
+      submitEvent();
+      cluster.runFor(1);
+    }
+    cluster.runFor(40);
+
+    assertThat(cluster.sent)
+        .filteredOn(copy -> copy.request().kind() == Kind.ONLY_COPY)
+        .hasSize(2_000);
   }
 
   @Test
@@ -325,7 +360,7 @@ class ClientProtocolTest {
   @Test
   void unsentRequestWithAnIdempotencyKeyHasTheLastKnownEpoch() {
     client.probeShards(() -> {});
-    cluster.runFor(1_000);
+    cluster.runFor(6_000);
     cluster.isAnsweringProbes = false;
     submitKeyedEvent("key");
     cluster.runFor(9_500);
@@ -425,7 +460,7 @@ class ClientProtocolTest {
     }
     assertThat(cluster.sent).hasSize(10);
 
-    cluster.runFor(600);
+    cluster.runFor(1_700);
     assertThat(cluster.sent).hasSize(11);
   }
 
@@ -434,7 +469,7 @@ class ClientProtocolTest {
     submitKeyedEvent("key");
     cluster.replyLogged(0, Reply.Status.COMMITTED);
     cluster.epoch += 20;
-    cluster.runFor(1_000);
+    cluster.runFor(1_200_000);
     client.lookUpOutcome(cluster.getRequest(0).id(), completions::add);
     submitKeyedEvent("key");
     cluster.replyUnlogged(1, Reply.Status.EXPIRED);
@@ -530,18 +565,22 @@ class ClientProtocolTest {
     for (int count = 0; count < 1_000; count++) {
       submitEvent();
     }
-    int sentCount = cluster.sent.size();
-    // The refused one, one that needs no permit, and the four permits of a first refusal.
-    assertThat(sentCount).isEqualTo(6);
+    assertThat(cluster.sent).hasSize(1);
     assertThat(completions)
-        .hasSize(1_002 - sentCount)
+        .hasSize(1_001)
         .allMatch(completion -> completion.getReason().startsWith("overloaded"));
+
+    cluster.runFor(50);
+    for (int count = 0; count < 10; count++) {
+      submitEvent();
+    }
+    assertThat(cluster.sent).as("with four free permits").hasSize(5);
 
     cluster.replyLogged(1, Reply.Status.COMMITTED);
     for (int count = 0; count < 10; count++) {
       submitEvent();
     }
-    assertThat(cluster.sent).hasSize(sentCount + 2);
+    assertThat(cluster.sent).hasSize(7);
 
     cluster.runFor(1_000);
     completions.clear();
@@ -549,6 +588,51 @@ class ClientProtocolTest {
       submitEvent();
     }
     assertStatuses();
+  }
+
+  @Test
+  void backlogOfAnotherShardThrottlesNothing() {
+    submitEvent();
+    cluster.refuseRequest(0, RefusalCause.PREPARE_BACKLOG.createRefusal("overloaded: shard 3"));
+
+    for (int count = 0; count < 100; count++) {
+      submitEvent();
+    }
+
+    assertThat(cluster.sent).hasSize(101);
+  }
+
+  @Test
+  void throttledKeyedCallIsHeldAndThenRefusedOnlyByItsShard() {
+    submitEventToShardOfKey();
+    submitEventToShardOfKey();
+    cluster.refuseRequest(0, RefusalCause.ADMISSION_QUEUE.createRefusal("overloaded"));
+    submitKeyedEvent("key");
+    cluster.runFor(300);
+    cluster.refuseRequest(1, RefusalCause.ADMISSION_QUEUE.createRefusal("overloaded"));
+    cluster.runFor(650);
+    assertThat(cluster.sent).hasSize(2);
+
+    cluster.runFor(100);
+    assertStatuses(REFUSED, REFUSED);
+    assertThat(cluster.getRequest(2).kind()).isEqualTo(Kind.SHED);
+    cluster.replyLogged(2, Reply.Status.COMMITTED);
+    assertStatuses(REFUSED, REFUSED, COMMITTED);
+  }
+
+  @Test
+  void clientRepeatsTheRefusalOfAKeyedCallForItsRetry() {
+    submitEventToShardOfKey();
+    cluster.refuseRequest(0, RefusalCause.ADMISSION_QUEUE.createRefusal("overloaded"));
+    cluster.runFor(100);
+
+    client.submit(
+        new Submission(CONTEXT, new byte[1], false, "key").withFollowsOverload(true),
+        completions::add);
+    cluster.runFor(0);
+
+    assertThat(cluster.sent).hasSize(1);
+    assertStatuses(REFUSED, REFUSED);
   }
 
   @Test
@@ -577,14 +661,11 @@ class ClientProtocolTest {
           index, RefusalCause.ADMISSION_QUEUE.createRefusal("overloaded: a queue is full"));
     }
 
-    // The first needs no permit, and is not acknowledged.
-    for (int step = 0; step < 2; step++) {
-      cluster.runFor(55);
-      submitEvent();
+    for (int count = 0; count < 10; count++) {
       submitEvent();
     }
 
-    assertThat(cluster.sent).hasSize(211);
+    assertThat(cluster.sent).hasSize(210);
   }
 
   @Test
@@ -637,7 +718,7 @@ class ClientProtocolTest {
     cluster.isReceivingLargeReply = false;
     cluster.replyUnlogged(0, Reply.Status.COMMITTED);
     assertStatuses(COMMITTED);
-    cluster.runFor(50);
+    cluster.runFor(550);
     assertThat(cluster.sent).hasSize(3);
   }
 
@@ -711,6 +792,14 @@ class ClientProtocolTest {
 
   private void submitEvent() {
     submitKeyedEvent(null);
+  }
+
+  private void submitEventToShardOfKey() {
+    Submission keyed = new Submission(CONTEXT, new byte[1], false, "key");
+    int shard =
+        client.createUnsentCompletion(keyed, 0, Completion.LATE_RESULT_REFUSAL).id().shard();
+    client.submit(new Submission(CONTEXT, new byte[1], false, null, shard), completions::add);
+    cluster.runFor(0);
   }
 
   private void submitKeyedEvent(String idempotencyKey) {

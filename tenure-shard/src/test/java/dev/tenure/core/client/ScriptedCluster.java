@@ -3,6 +3,7 @@ package dev.tenure.core.client;
 import dev.tenure.core.codec.ByteReader;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.FailureDetector;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.environment.Urgency;
@@ -23,12 +24,20 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
   /** The requests other than probes, in the order in which they were sent. */
   final List<Sent> sent = new ArrayList<>();
 
+  /** If false, the leader's node answers no keepalive either. */
   boolean isAnsweringProbes = true;
+
+  /** Whether probes wait in the queue of a live leader. */
+  boolean isQueueingProbes;
+
+  boolean isSaturated;
+  int probeCount;
   boolean isReceivingLargeReply;
   long epoch = 7;
   int suspicionCount;
 
   private Address leader = new Address("node", 1);
+  private final FailureDetector detector = new FailureDetector(this::answerKeepalive);
   private Handler handler;
   private IntConsumer leaderListener;
 
@@ -70,10 +79,13 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
             copy.request().id(),
             copy.request().copy(),
             isLogged,
+            /* isDiscarded= */ false,
+            isSaturated,
             replyEpoch,
             1,
             homeShard,
             body);
+    detector.recordSignOfLife();
     handler.handleMessage(copy.destination(), new ByteReader(reply.encode()));
   }
 
@@ -90,8 +102,22 @@ final class ScriptedCluster extends VirtualClock implements Network, ShardRouter
     Sent copy = new Sent(destination, (Request) message);
     if (copy.request().kind() != Request.Kind.PROBE) {
       sent.add(copy);
-    } else if (isAnsweringProbes) {
+      return;
+    }
+    probeCount++;
+    if (isAnsweringProbes && !isQueueingProbes) {
       execute(() -> deliverReply(copy, Reply.Status.READY, false, -1));
+    }
+  }
+
+  @Override
+  public long getSilenceNs(Address node) {
+    return detector.pollSilenceNs(getNowNs());
+  }
+
+  private void answerKeepalive() {
+    if (isAnsweringProbes) {
+      execute(detector::recordSignOfLife);
     }
   }
 

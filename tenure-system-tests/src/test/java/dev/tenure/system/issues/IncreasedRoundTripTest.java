@@ -35,7 +35,6 @@ class IncreasedRoundTripTest {
   }
 
   @Test
-  @ExpectedFailure(message = "this client submits more requests than shard")
   void requestsCommitAfterTheRoundTripRisesTo2500Ms(SimulatedCluster cluster) {
     assertRequestsCommit(cluster, Duration.ofMillis(2_500));
   }

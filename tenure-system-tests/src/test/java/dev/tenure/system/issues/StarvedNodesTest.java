@@ -69,13 +69,24 @@ class StarvedNodesTest {
   }
 
   @Test
-  @ExpectedFailure(message = "unknown outcomes")
   void nodesThatHandle100MessagesASecondLeaveNoOutcomeUnknown(SimulatedCluster cluster) {
     List<Outcome<Integer>> outcomes = runStarved(cluster, Duration.ofMillis(10));
 
     assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
         .as("unknown outcomes")
         .isZero();
+  }
+
+  /** The requests take a third of the nodes' time, and no client sends enough to be limited. */
+  @Test
+  void hundredClientsDoNotSpendTheNodesTimeOnSuspicion(SimulatedCluster cluster) {
+    List<Outcome<Integer>> outcomes = runStarved(cluster, Duration.ofMillis(2), 1_000, 100);
+
+    assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
+        .as("unknown outcomes")
+        .isZero();
+    assertThat(outcomes.stream().filter(Outcome.Committed.class::isInstance).count())
+        .isGreaterThan(10_000);
   }
 
   @Test
@@ -88,10 +99,18 @@ class StarvedNodesTest {
     return runStarved(cluster, messageCost, 1_000);
   }
 
-  /** Sends {@code rate} requests/s for 20 s to nodes that are paused for 80 ms of every 100. */
   private static List<Outcome<Integer>> runStarved(
       SimulatedCluster cluster, Duration messageCost, int rate) {
+    return runStarved(cluster, messageCost, rate, /* clientCount= */ 1);
+  }
+
+  /** Sends {@code rate} requests/s for 20 s to nodes that are paused for 80 ms of every 100. */
+  private static List<Outcome<Integer>> runStarved(
+      SimulatedCluster cluster, Duration messageCost, int rate, int clientCount) {
     TenureClient client = cluster.getClient();
+    List<TenureClient> clients = new ArrayList<>(List.of(client));
+    IntStream.range(1, clientCount)
+        .forEach(_ -> clients.add(new TenureClient(cluster.addClient())));
     List<Ref<Tally>> tallies =
         IntStream.range(0, 200).mapToObj(index -> client.create(Tally::new, "t" + index)).toList();
     cluster.runFor(Duration.ofSeconds(3));
@@ -102,7 +121,8 @@ class StarvedNodesTest {
     }
     List<CompletableFuture<Outcome<Integer>>> outcomes = new ArrayList<>();
     for (int index = 0; index < 20 * rate; index++) {
-      outcomes.add(client.submit(tallies.get(index % tallies.size()), Tally::incrementCount));
+      TenureClient sender = clients.get(index / 7 % clientCount);
+      outcomes.add(sender.submit(tallies.get(index % tallies.size()), Tally::incrementCount));
       cluster.runFor(Duration.ofSeconds(1).dividedBy(rate));
     }
     cluster.runFor(Duration.ofSeconds(10));

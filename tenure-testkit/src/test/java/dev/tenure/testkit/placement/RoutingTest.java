@@ -6,7 +6,6 @@ import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
-import dev.tenure.core.environment.Message;
 import dev.tenure.core.map.Assignment;
 import dev.tenure.core.map.ClusterMap;
 import dev.tenure.core.map.Member;
@@ -90,48 +89,32 @@ class RoutingTest {
       simulation.runFor(Duration.ofMillis(1));
     }
 
-    assertThat(queries.getPackets()).hasSize(25);
+    assertThat(queries.getPackets()).hasSize(5);
   }
 
-  /** One late answer makes the queries a second apart, and the shard may have recovered since. */
+  @Test
+  void sendsFewQueriesToALiveReplicaThatHasNotAnswered() {
+    Address silent = NODES.getFirst();
+    createEnvironment(silent).network().registerHandler(Channel.ROUTING, (_, _) -> {});
+    PacketFilter queries = network.copyPackets(packet -> packet.destination().equals(silent));
+
+    router.suspectLeader(0);
+    simulation.runFor(Duration.ofMillis(2_500));
+
+    assertThat(queries.getPackets()).hasSize(4);
+    assertThat(router.isLeaderMissing(0)).isFalse();
+  }
+
+  /** The shard may have recovered since the last query. */
   @Test
   void shardIsUnreachableForARequestOnlyOnceItsReplicasWereQueriedAgain() {
     ShardLinks links = new ShardLinks(client, router, /* shardCount= */ 1);
-    long outageNs = client.scheduler().getNowNs();
-    awaitUnreachable(links, outageNs);
-    PacketFilter lateAnswers =
-        network.holdPackets(packet -> packet.sender().equals(NODES.getFirst()));
-    simulation.runFor(Duration.ofMillis(290));
-    lateAnswers.releasePackets();
+    awaitUnreachable(links, client.scheduler().getNowNs());
     PacketFilter queries = network.copyPackets(packet -> packet.destination().equals(NODES.get(2)));
-    PacketFilter lostAnswers =
-        network.holdPackets(packet -> packet.sender().equals(NODES.getFirst()));
-    simulation.runFor(Duration.ofMillis(250));
-    assertThat(router.getLagNs(0)).isPositive();
-    int earlierQueryCount = queries.getPackets().size();
 
     awaitUnreachable(links, client.scheduler().getNowNs());
 
-    assertThat(queries.getPackets().size() - earlierQueryCount).isGreaterThanOrEqualTo(2);
-    lostAnswers.stopCapture();
-  }
-
-  /** The clock of an earlier process at the router's address had another origin. */
-  @ParameterizedTest
-  @ValueSource(longs = {-1_000_000, 1_000_000})
-  void measuresNoLagFromTheAnswerToAnEarlierProcess(long clockOffsetSeconds) {
-    services.getFirst().onLeadershipAcquired(0, 1);
-    long sentNs = client.scheduler().getNowNs() + Duration.ofSeconds(clockOffsetSeconds).toNanos();
-    Message leaderQuery = writer -> writer.writeByte(2).writeLong(7).writeInt(0).writeLong(sentNs);
-    client.network().send(NODES.getFirst(), Channel.ROUTING, leaderQuery);
-    simulation.runFor(Duration.ofMillis(10));
-    assertThat(router.getTerm(0)).isOne();
-    assertThat(router.getLagNs(0)).isZero();
-
-    router.suspectLeader(0);
-    simulation.runFor(Duration.ofMillis(100));
-
-    assertThat(router.getLagNs(0)).isZero();
+    assertThat(queries.getPackets().size()).isGreaterThanOrEqualTo(2);
   }
 
   private void awaitUnreachable(ShardLinks links, long sinceNs) {

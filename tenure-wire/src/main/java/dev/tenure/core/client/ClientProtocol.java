@@ -56,9 +56,11 @@ public final class ClientProtocol {
   private static final long PROBE_TIMEOUT_NS = SECONDS.toNanos(2);
   private static final Refusal CLOSED_REFUSAL =
       RefusalCause.CLOSED.createRefusal("closed: the client was closed");
-  private static final Refusal THROTTLED_REFUSAL =
-      RefusalCause.CLIENT_LIMIT.createRefusal(
-          "overloaded: the shard refuses most of this client's requests, so this one was not sent");
+  private static final Completion THROTTLED_COMPLETION =
+      Completion.createRefusal(
+          null,
+          RefusalCause.CLIENT_LIMIT.createRefusal(
+              "overloaded: the shard refuses most of this client's requests, so this one was not sent"));
 
   private final Scheduler scheduler;
   private final HomeShardCache homeShards;
@@ -97,7 +99,8 @@ public final class ClientProtocol {
     this.layout = layout;
     PathRoundTrip path = new PathRoundTrip();
     this.shardFactory =
-        shard -> new ShardClient(shard, network, router, homeShards, path, random, counters);
+        shard ->
+            new ShardClient(shard, network, router, homeShards, path, totals, random, counters);
     setLayout(layout);
     router.addLayoutListener(this::setLayout);
     this.homeLocator = new HomeLocator(shards, homeShards, scheduler.getNowNs());
@@ -339,11 +342,12 @@ public final class ClientProtocol {
 
   private void addRequest(int shard, PendingRequest request, long nowNs) {
     Refusal refusal = findRefusal(shards.get(shard), request, nowNs);
-    if (refusal == null) {
-      shards.get(shard).addRequest(request, nowNs);
+    if (refusal != null) {
+      deferCompletion(() -> shards.get(shard).abandonUnsentRequest(request, refusal));
+    } else if (shards.get(shard).tryAdmitRequest(request, nowNs)) {
       scheduleTick();
     } else {
-      deferCompletion(() -> shards.get(shard).abandonUnsentRequest(request, refusal));
+      deferCompletion(() -> request.complete(THROTTLED_COMPLETION));
     }
   }
 
@@ -373,11 +377,7 @@ public final class ClientProtocol {
               + MAX_PENDING_BYTES
               + " bytes pending");
     }
-    return request.hasExternalId()
-            || request.isVersionQuery()
-            || shard.getLimiter().tryAcquirePermit(nowNs)
-        ? null
-        : THROTTLED_REFUSAL;
+    return null;
   }
 
   private void handleReply(Address sender, ByteReader reader) {
@@ -439,7 +439,7 @@ public final class ClientProtocol {
           if (contacts.isEmpty() || isClosed || nowNs - deadlineNs >= 0) {
             onDone.run();
           } else {
-            contacts.forEach(contact -> contact.checkSilence(nowNs));
+            contacts.forEach(contact -> contact.refreshContact(nowNs));
             pollContacts(contacts, deadlineNs, onDone);
           }
         });

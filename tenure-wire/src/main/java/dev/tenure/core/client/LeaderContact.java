@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tenure.core.environment.Address;
 import dev.tenure.core.environment.Channel;
+import dev.tenure.core.environment.FailureDetector;
 import dev.tenure.core.environment.Network;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -13,17 +14,24 @@ import dev.tenure.core.routing.ShardRouter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's failure detector for the leader of one shard.
+ * What a client knows of the leader of one shard. The network's failure detector says whether its
+ * node is alive, and the node itself whether it leads, so a slow leader causes no search.
  *
- * <p>Contact is <em>fresh</em> while the presumed leader has answered a probe with READY and has
- * been heard from within {@link #MAX_SILENCE_NS}. Requests are sent only then. That bounds the
- * window in which a failure can make outcomes unknown, and keeps the epoch of new ids far younger
- * than {@link RequestId#MAX_EPOCH_AGE_NS}.
+ * <p>Contact is <em>fresh</em> while the presumed leader has answered a probe with READY, and was
+ * alive within {@link #MAX_SILENCE_NS}. Requests are sent only then, which bounds the window in
+ * which a failure can make outcomes unknown.
  */
 final class LeaderContact {
   private static final long MAX_SILENCE_NS = MILLISECONDS.toNanos(500);
-  private static final long SUSPICION_TIMEOUT_NS = MILLISECONDS.toNanos(100);
+
+  /** Keeps the epoch of new ids far younger than {@link RequestId#MAX_EPOCH_AGE_NS}. */
+  private static final long CONFIRMATION_TTL_NS = MILLISECONDS.toNanos(5_000);
+
   private static final long MIN_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(10);
+  private static final long MAX_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(200);
+
+  /** The time after which a probe to a live node may have been lost. It doubles twice. */
+  private static final long PROBE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
   /** Far below where the network drops messages, which would leave their outcomes unknown. */
   private static final long MAX_BACKLOG_BYTES = 2 << 20;
@@ -38,10 +46,17 @@ final class LeaderContact {
   private final int shard;
   private final Network network;
   private final ShardRouter router;
-  private final RequestLimiter limiter;
+  private final RequestWindow window;
 
   private boolean isConfirmed;
+  private boolean isSuspected;
+  private boolean isShardRefusing;
+
+  /** When the leader last answered for this shard, and when its node last showed any life. */
   private long heardNs;
+
+  private long aliveNs = Long.MIN_VALUE;
+  private long polledNs = Long.MIN_VALUE;
   private volatile long epoch;
   private long term;
 
@@ -49,18 +64,28 @@ final class LeaderContact {
   private long changedNs;
 
   private @Nullable Long epochQueryNs;
-  private long nextProbeNs;
+  private long nextProbeNs = Long.MIN_VALUE;
+  private int unansweredProbeCount;
   private long denialBackoffNs = MIN_PROBE_INTERVAL_NS;
 
-  LeaderContact(int shard, Network network, ShardRouter router, RequestLimiter limiter) {
+  LeaderContact(int shard, Network network, ShardRouter router, RequestWindow window) {
     this.shard = shard;
     this.network = network;
     this.router = router;
-    this.limiter = limiter;
+    this.window = window;
   }
 
   boolean isFresh(long nowNs) {
-    return isConfirmed && nowNs - heardNs < MAX_SILENCE_NS;
+    return isRecentlyConfirmed(nowNs) && nowNs < aliveNs + MAX_SILENCE_NS;
+  }
+
+  /** A request with an external id would be unknown even unsent, so it needs only the epoch. */
+  boolean isFreshFor(PendingRequest request, long nowNs) {
+    return request.hasExternalId() ? isRecentlyConfirmed(nowNs) : isFresh(nowNs);
+  }
+
+  private boolean isRecentlyConfirmed(long nowNs) {
+    return isConfirmed && !isSuspected && nowNs - heardNs < CONFIRMATION_TTL_NS;
   }
 
   boolean isMajorityLost(long sinceNs) {
@@ -71,8 +96,13 @@ final class LeaderContact {
     return router.isMajorityLossReported(shard);
   }
 
-  boolean isLagging() {
-    return router.getLagNs(shard) > 0;
+  /** Returns whether the leader's last answer showed that it has no time for more messages. */
+  boolean isLeaderLoaded() {
+    return isShardRefusing || window.isLeaderSaturated();
+  }
+
+  void setShardRefusing(boolean isRefusing) {
+    isShardRefusing = isRefusing;
   }
 
   boolean isLeaderMissing() {
@@ -112,19 +142,30 @@ final class LeaderContact {
     network.send(router.getLeader(shard), Channel.CLIENT, request);
   }
 
-  /** Starts to expect answers after an idle period, whose silence is no reason for suspicion. */
-  void startMonitoring(long nowNs) {
-    if (isFresh(nowNs)) {
-      nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
-    } else {
-      sendProbe(nowNs);
+  /** Starts a search if the leader's node is suspected. Call it while answers are expected. */
+  void pollDetector(long nowNs) {
+    long silenceNs = network.getSilenceNs(router.getLeader(shard));
+    boolean wasSuspected = isSuspected;
+    isSuspected = silenceNs >= Network.SUSPICION_TIMEOUT_NS;
+    if (isSuspected) {
+      router.suspectLeader(shard);
+    } else if (wasSuspected) {
+      resetProbes(nowNs); // The outage may have lost them.
     }
+    if (silenceNs < Math.min(nowNs - polledNs, FailureDetector.KEEPALIVE_INTERVAL_NS)) {
+      aliveNs = Math.max(aliveNs, polledNs); // A sign of life came after the previous poll.
+    }
+    polledNs = nowNs;
   }
 
-  /** Suspects and probes a silent leader. Called periodically while answers are expected. */
-  void checkSilence(long nowNs) {
-    if (nowNs - nextProbeNs >= 0) {
-      discoverLeader(nowNs);
+  /**
+   * Works toward fresh contact. The detector's keepalive takes longer than a probe, but adds no
+   * load to the leader.
+   */
+  void refreshContact(long nowNs) {
+    pollDetector(nowNs);
+    if (!isFresh(nowNs) && !(isLeaderLoaded() && isRecentlyConfirmed(nowNs))) {
+      probeIfDue(nowNs);
     }
   }
 
@@ -132,25 +173,34 @@ final class LeaderContact {
    * Probes the presumed leader, and has the router ask the replicas for the leader and its term.
    */
   void discoverLeader(long nowNs) {
+    isConfirmed = isFresh(nowNs);
     router.suspectLeader(shard);
-    sendProbe(nowNs);
+    resetProbes(nowNs);
+    probeIfDue(nowNs);
   }
 
   /** Asks which of the encoded {@code contexts} live on this shard. */
   void sendHomeProbe(byte[] contexts, long nowNs) {
-    if (!isFresh(nowNs)) {
-      checkSilence(nowNs);
-    }
+    refreshContact(nowNs);
     sendRequest(
         new Request(
             Request.Kind.LOCATE, RequestId.createAnonymous(shard), 0, 0, 0, false, contexts));
   }
 
-  /** Probes at once if contact has gone stale since the last probe. */
-  void refreshContact(long nowNs) {
-    if (isConfirmed && !isFresh(nowNs)) {
-      sendProbe(nowNs);
+  /** Sends a probe, unless the previous one may still be queued. */
+  void probeIfDue(long nowNs) {
+    if (nowNs < nextProbeNs) {
+      return;
     }
+    if (unansweredProbeCount >= 2 && nowNs - heardNs >= 2 * PROBE_TIMEOUT_NS) {
+      router.suspectLeader(shard); // The node is alive, but may serve no shard.
+    }
+    if (!isConfirmed || nowNs - heardNs >= CONFIRMATION_TTL_NS) {
+      isConfirmed = false;
+      router.refreshGeneration(shard);
+    }
+    nextProbeNs = nowNs + (PROBE_TIMEOUT_NS << Math.min(unansweredProbeCount++, 2));
+    sendRequest(createProbe());
   }
 
   /**
@@ -173,7 +223,9 @@ final class LeaderContact {
       changedNs = nowNs;
     }
     isConfirmed = false;
+    isSuspected = false;
     denialBackoffNs = MIN_PROBE_INTERVAL_NS;
+    resetProbes(nowNs);
   }
 
   void handleReply(Address sender, Reply reply, long nowNs) {
@@ -183,19 +235,21 @@ final class LeaderContact {
     if (!sender.equals(router.getLeader(shard))) {
       return;
     }
+    isSuspected = false;
     if (reply.status() == Reply.Status.NOT_LEADER) {
       handleDenial(nowNs);
     } else if (isConfirmed || reply.status() == Reply.Status.READY) {
       // Only READY confirms: a deposed leader still reports the outcomes of its earlier entries.
       isConfirmed = true;
-      limiter.setLeaderSaturated(reply.isSaturated());
+      window.setLeaderSaturated(reply.isSaturated());
       if (reply.status() == Reply.Status.READY && reply.copy() > 0) {
-        long laterCount = (limiter.getSentSequence() - reply.copy() + 1) & PROBE_SEQUENCE_MASK;
-        limiter.acknowledgeUpTo(limiter.getSentSequence() - laterCount, nowNs);
+        long laterCount = (window.getSentSequence() - reply.copy() + 1) & PROBE_SEQUENCE_MASK;
+        window.acknowledgeUpTo(window.getSentSequence() - laterCount, nowNs);
+        resetProbes(nowNs);
       }
       heardNs = nowNs;
+      aliveNs = nowNs;
       setEpoch(reply.epoch(), nowNs);
-      nextProbeNs = nowNs + SUSPICION_TIMEOUT_NS;
       denialBackoffNs = MIN_PROBE_INTERVAL_NS;
     }
   }
@@ -210,25 +264,22 @@ final class LeaderContact {
   /** A new leader denies until its first entry commits, so the first probes follow quickly. */
   private void handleDenial(long nowNs) {
     isConfirmed = false;
-    nextProbeNs = nowNs + Math.min(denialBackoffNs, nextProbeNs - nowNs);
+    if (unansweredProbeCount > 0 || nextProbeNs <= nowNs) {
+      resetProbes(nowNs + denialBackoffNs);
+      denialBackoffNs = Math.min(denialBackoffNs * 2, MAX_PROBE_INTERVAL_NS);
+    }
     router.suspectLeader(shard);
   }
 
-  private void sendProbe(long nowNs) {
-    isConfirmed = isFresh(nowNs);
-    if (!isConfirmed) {
-      router.refreshGeneration(shard);
-    }
-    // Probes to a leader that lags would only add to its backlog.
-    nextProbeNs = nowNs + Math.clamp(router.getLagNs(shard), SUSPICION_TIMEOUT_NS, MAX_SILENCE_NS);
-    denialBackoffNs = Math.min(denialBackoffNs * 2, SUSPICION_TIMEOUT_NS);
-    sendRequest(createProbe());
+  private void resetProbes(long dueNs) {
+    unansweredProbeCount = 0;
+    nextProbeNs = dueNs;
   }
 
   private Request createProbe() {
     RequestId id = RequestId.createAnonymous(shard);
     // The answer repeats the copy number, and so acknowledges the requests before the probe.
-    int copy = 1 + (int) (limiter.getSentSequence() & PROBE_SEQUENCE_MASK);
+    int copy = 1 + (int) (window.getSentSequence() & PROBE_SEQUENCE_MASK);
     return new Request(Request.Kind.PROBE, id, copy, 0, 0, false, new byte[0]);
   }
 

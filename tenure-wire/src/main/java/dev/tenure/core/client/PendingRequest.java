@@ -47,8 +47,10 @@ final class PendingRequest {
   @Nullable PendingRequest older;
   @Nullable PendingRequest younger;
 
-  /** Its sequence number in the {@link RequestLimiter}, that of its latest copy. */
+  /** The sequence number of its latest copy in the {@link RequestWindow}, and when that left. */
   long sendSequence;
+
+  long sentNs;
 
   private Request.Kind initialKind;
 
@@ -273,6 +275,20 @@ final class PendingRequest {
     return initialKind != Request.Kind.ONLY_COPY;
   }
 
+  boolean followsOverload() {
+    return submission != null && submission.followsOverload();
+  }
+
+  /** Returns whether the client may refuse this request as overloaded while it is unsent. */
+  boolean isRefusable() {
+    return !hasExternalId() || followsOverload();
+  }
+
+  /** Returns whether it asks its shard to run an event of the application. */
+  boolean isEvent() {
+    return submission != null && !isVersionQuery();
+  }
+
   boolean isLookUp() {
     return initialKind == Request.Kind.LOOK_UP;
   }
@@ -308,8 +324,8 @@ final class PendingRequest {
    * A copy after the coordinator's timeout serves only to settle a live one. Without one, it could
    * turn the request's certain refusal into an unknown outcome.
    */
-  boolean isResendDue(long nowNs) {
-    return nowNs - resendNs >= 0
+  boolean isResendDue(long extraDelayNs, long nowNs) {
+    return nowNs - resendNs >= (isMisdirected() ? 0 : extraDelayNs)
         && copyCount > 0
         && copyCount < MAX_COPY_COUNT
         && (hasLiveCopy() || !isPastDeadline(nowNs));
@@ -326,6 +342,10 @@ final class PendingRequest {
    */
   void postponeResend(long nowNs) {
     resendNs = nowNs + backoffNs;
+  }
+
+  void postponeResendUntil(long minResendNs) {
+    resendNs = Math.max(resendNs, minResendNs);
   }
 
   boolean isMisdirected() {

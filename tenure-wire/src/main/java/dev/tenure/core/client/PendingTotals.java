@@ -7,4 +7,11 @@ final class PendingTotals {
 
   /** The size of the results that wait for the other copies of their requests to end. */
   long retainedByteCount;
+
+  /** Until when the cluster counts as slow. A client may use each shard too rarely to tell. */
+  long slowUntilNs = Long.MIN_VALUE;
+
+  void recordSlownessUntil(long untilNs) {
+    slowUntilNs = Math.max(slowUntilNs, untilNs);
+  }
 }

@@ -7,7 +7,9 @@ import dev.tenure.core.environment.Network;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.Reply;
+import dev.tenure.core.request.Request;
 import dev.tenure.core.request.RequestId;
+import dev.tenure.core.request.ResendBudget;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.schema.VersionPin;
 import dev.tenure.core.unit.ContextKey;
@@ -20,36 +22,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's requests to one shard.
  *
- * <p>A request is <em>held</em> until contact with the leader is fresh and the connection has room,
- * and is <em>sent</em> from its first copy until it completes. One periodic check of the heads of
- * both queues replaces a timer per request. A request leaves its queue when it completes.
+ * <p>A request is <em>held</em> until contact with the leader is fresh and the {@link
+ * RequestWindow} has room, and is <em>sent</em> from its first copy until it completes. Before
+ * that, a keyed call is <em>throttled</em> while the {@link RefusalThrottle} has no permit for it.
+ * One periodic check of the heads of the queues replaces a timer per request. A request leaves its
+ * queue when it completes.
  *
  * <p>Callbacks may submit requests, so none is called during an iteration.
  */
 final class ShardClient {
-  /** A request that leaves later would have little time to be decided. */
-  private static final long MAX_BACKLOG_WAIT_NS = PendingRequest.COORDINATOR_TIMEOUT_NS / 2;
+  /** For how long requests may wait for the window before that counts as an overload. */
+  private static final long MAX_BURST_NS = PendingRequest.COORDINATOR_TIMEOUT_NS / 2;
 
-  /** The longest wait for a shard that has been slow for {@link #MAX_BACKLOG_WAIT_NS}. */
-  private static final long MAX_OVERLOAD_WAIT_NS = 400_000_000;
+  /** The longest wait for the window during an overload. */
+  private static final long MAX_OVERLOAD_WAIT_NS = 100_000_000;
 
-  /** The longest wait for a shard that refuses. */
-  private static final long MAX_REFUSING_WAIT_NS = 100_000_000;
+  /** Only the shard can refuse a keyed call, with a log entry, so such a call waits for longer. */
+  private static final long MAX_KEYED_WAIT_NS = 1_000_000_000;
+
+  /** The answers of a loaded shard are late, and rarely lost. */
+  private static final long SLOW_RESEND_DELAY_NS = MAX_BURST_NS;
+
+  /** By how much the probe that acknowledges a request precedes its second copy. */
+  private static final long PROBE_LEAD_NS = 100_000_000;
 
   private final int shard;
   private final LeaderContact contact;
   private final HomeShardCache homeShards;
+  private final PendingTotals totals;
   private final Counters counters;
+  private final RequestQueue throttled = new RequestQueue();
   private final RequestQueue held = new RequestQueue();
   private final RequestQueue sent = new RequestQueue();
   private final RequestIndex index;
-  private final RequestLimiter limiter;
+  private final RequestWindow window;
+  private final RefusalThrottle throttle = new RefusalThrottle();
+  private final ResendBudget resendBudget = new ResendBudget();
 
   /** Whether a request younger than the minimum backoff may be due for another copy. */
   private boolean hasMisdirectedRequests;
-
-  /** Whether the window applies: from a sign of a slow leader until no request is held. */
-  private boolean isWindowEnforced;
 
   /** When the held requests last had another reason to wait than the window. */
   private long windowOpenNs;
@@ -60,12 +71,14 @@ final class ShardClient {
       ShardRouter router,
       HomeShardCache homeShards,
       PathRoundTrip path,
+      PendingTotals totals,
       RandomGenerator random,
       Counters counters) {
     this.shard = shard;
-    this.limiter = new RequestLimiter(path);
-    this.contact = new LeaderContact(shard, network, router, limiter);
+    this.window = new RequestWindow(path);
+    this.contact = new LeaderContact(shard, network, router, window);
     this.homeShards = homeShards;
+    this.totals = totals;
     this.counters = counters;
     this.index = new RequestIndex(shard, random);
   }
@@ -74,28 +87,40 @@ final class ShardClient {
     return contact;
   }
 
-  RequestLimiter getLimiter() {
-    return limiter;
+  int getPendingCount() {
+    return throttled.getSize() + held.getSize() + sent.getSize();
   }
 
-  int getPendingCount() {
-    return held.getSize() + sent.getSize();
+  /** Adds a new {@code request}, or returns false if the caller has to refuse it as overloaded. */
+  boolean tryAdmitRequest(PendingRequest request, long nowNs) {
+    if (!throttle.isShardOverloaded(nowNs)
+        || !request.isEvent()
+        || throttle.tryAcquirePermit(/* isDeferred= */ request.followsOverload(), nowNs)) {
+      addRequest(request, nowNs);
+    } else if (request.isRefusable()) {
+      return false;
+    } else {
+      throttled.addRequest(request);
+    }
+    return true;
   }
 
   void addRequest(PendingRequest request, long nowNs) {
-    if (getPendingCount() == 0) {
-      contact.startMonitoring(nowNs);
+    if (held.isEmpty()) {
+      window.recordNoWaiter();
+      windowOpenNs = nowNs;
     }
-    updateWindowState(nowNs);
+    boolean isReachable = contact.isFreshFor(request, nowNs);
     if (held.isEmpty()
-        && contact.isFresh(nowNs)
-        && !contact.isBacklogFull()
-        && !isWindowFull(nowNs)
+        && isReachable
+        && hasRoomFor(request, nowNs)
         && !request.isPastClientTimeout(nowNs)) {
       sendFirstCopy(request, nowNs);
     } else {
       held.addRequest(request);
-      contact.refreshContact(nowNs);
+      if (!isReachable) {
+        contact.refreshContact(nowNs);
+      }
     }
   }
 
@@ -113,26 +138,33 @@ final class ShardClient {
       case REJECTED -> handleOutcome(reply, Completion.Status.REJECTED, nowNs);
       case REFUSED -> handleOutcome(reply, Completion.Status.REFUSED, nowNs);
     }
-    if (!held.isEmpty() && contact.isFresh(nowNs)) {
-      sendHeldRequests(nowNs);
-    }
+    sendHeldRequests(nowNs);
   }
 
   /** Events of the previous term may never be answered, so each sent request needs another copy. */
   void handleLeaderChange(long nowNs) {
     contact.handleLeaderChange(nowNs);
+    window.handleLeaderChange();
     windowOpenNs = nowNs;
     for (PendingRequest request : sent) {
       request.resetBackoff(nowNs);
       hasMisdirectedRequests = true;
     }
     if (getPendingCount() > 0) {
-      contact.startMonitoring(nowNs);
+      contact.probeIfDue(nowNs);
     }
   }
 
   void checkTimeouts(long nowNs) {
-    updateWindowState(nowNs);
+    releaseThrottledRequests(nowNs);
+    if (contact.isConfirmed() && (held.isEmpty() || contact.isFreshFor(held.getOldest(), nowNs))) {
+      contact.pollDetector(nowNs);
+    } else {
+      contact.refreshContact(nowNs);
+    }
+    if (!contact.isFresh(nowNs)) {
+      windowOpenNs = nowNs;
+    }
     abandonRequests(
         nowNs,
         PendingRequest.COORDINATOR_TIMEOUT_NS,
@@ -143,7 +175,10 @@ final class ShardClient {
       refuseRequestsWithoutLiveCopy();
     }
     if (getPendingCount() > 0) {
-      contact.checkSilence(nowNs);
+      if (!held.isEmpty() && window.isLate(nowNs)) {
+        // The leader may have read the requests, and only its answers be late.
+        contact.probeIfDue(nowNs);
+      }
       if (contact.isLeaderMissing()) {
         contact.refreshEpoch(nowNs);
       }
@@ -170,6 +205,9 @@ final class ShardClient {
   }
 
   void abandonAllRequests(long nowNs, Refusal refusal) {
+    while (!throttled.isEmpty()) {
+      held.addRequest(throttled.removeOldest());
+    }
     abandonRequests(nowNs, 0, 0, () -> refusal);
   }
 
@@ -323,14 +361,20 @@ final class ShardClient {
     Refusal refusal = status == Completion.Status.REFUSED ? Refusal.decode(reply.body()) : null;
     PendingRequest request = index.findRequest(reply.id());
     // A late copy of an answered read is refused if its result was not kept. That is no overload.
-    if (request != null || refusal == null || refusal.cause() != RefusalCause.MEMORY) {
-      limiter.recordOutcome(refusal, nowNs);
+    if (request != null || refusal == null) {
+      throttle.recordOutcome(refusal, reply.isSaturated(), nowNs);
+      contact.setShardRefusing(refusal != null && throttle.isShardOverloaded(nowNs));
+      totals.recordSlownessUntil(throttle.getOverloadedUntilNs());
     }
     if (request == null) {
       return;
     }
     if (request.isLatestCopy(reply.copy())) {
-      limiter.acknowledgeUpTo(request.sendSequence, nowNs);
+      window.acknowledgeUpTo(request.sendSequence, nowNs);
+      if (!request.hasSeveralCopies()
+          && nowNs - request.sentNs > PendingRequest.MIN_BACKOFF_NS - PROBE_LEAD_NS) {
+        totals.recordSlownessUntil(nowNs + SLOW_RESEND_DELAY_NS / 2);
+      }
     }
     if (reply.id().isKeyed() && refusal != null) {
       if (!request.isCurrentCopy(reply.copy())) {
@@ -401,31 +445,34 @@ final class ShardClient {
   }
 
   private void sendDueRequests(long nowNs) {
-    if (!contact.isFresh(nowNs)) {
-      return;
-    }
     resendDueRequests(nowNs);
     sendHeldRequests(nowNs);
   }
 
   private void resendDueRequests(long nowNs) {
+    long delayNs =
+        contact.isLeaderLoaded() || nowNs < totals.slowUntilNs ? SLOW_RESEND_DELAY_NS : 0;
+    long minAgeNs = PendingRequest.MIN_BACKOFF_NS + delayNs - PROBE_LEAD_NS;
     for (PendingRequest request : sent) {
-      if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS) {
+      if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < minAgeNs) {
         break;
       }
-      if (!request.isResendDue(nowNs)) {
-        continue;
-      }
-      if (contact.isBacklogFull()) {
-        return;
-      }
-      if (!request.isMisdirected() && !limiter.isAcknowledged(request.sendSequence)) {
-        // No later message has been answered either, so it is still queued and not lost.
-        request.postponeResend(nowNs);
-      } else if (request.isMisdirected() || mayResend(nowNs)) {
-        counters.increment("client.resent_requests");
-        request.increaseBackoff();
-        sendCopy(request, nowNs);
+      if (!request.isMisdirected() && !window.isAcknowledged(request.sendSequence)) {
+        // No later message has been answered either, so it may be queued and not lost.
+        if (request.isResendDue(delayNs, nowNs + PROBE_LEAD_NS)) {
+          contact.probeIfDue(nowNs);
+          request.postponeResendUntil(nowNs + PROBE_LEAD_NS - delayNs);
+        }
+      } else if (request.isResendDue(delayNs, nowNs)) {
+        if (!contact.isFresh(nowNs) || contact.isBacklogFull()) {
+          contact.refreshContact(nowNs);
+          return;
+        }
+        if (request.isMisdirected() || mayResend(nowNs)) {
+          counters.increment("client.resent_requests");
+          request.increaseBackoff();
+          sendCopy(request, nowNs);
+        }
       }
     }
     hasMisdirectedRequests = false;
@@ -433,16 +480,32 @@ final class ShardClient {
 
   /** A second copy would make the client ignore the unlogged reply that it is receiving. */
   private boolean mayResend(long nowNs) {
-    return !contact.isReceivingReply() && limiter.tryResend(isWindowEnforced, nowNs);
+    return !contact.isReceivingReply() && resendBudget.tryAcquirePermit(nowNs);
   }
 
   private void sendCopy(PendingRequest request, long nowNs) {
-    request.sendSequence = limiter.takeSequence(nowNs);
-    contact.sendRequest(request.createCopy(nowNs));
+    Request copy = request.createCopy(nowNs);
+    request.sendSequence = window.takeSequence(copy.payload().length, nowNs);
+    request.sentNs = nowNs;
+    contact.sendRequest(copy);
+  }
+
+  /** New requests get the permits first, so that throttled calls do not starve the others. */
+  private void releaseThrottledRequests(long nowNs) {
+    while (!throttled.isEmpty()) {
+      PendingRequest request = throttled.getOldest();
+      if (!throttle.tryAcquirePermit(/* isDeferred= */ true, nowNs)) {
+        if (request.getAgeNs(nowNs) < MAX_KEYED_WAIT_NS) {
+          return;
+        }
+        request.shedPayload();
+      }
+      held.addRequest(throttled.removeOldest());
+    }
   }
 
   private void sendHeldRequests(long nowNs) {
-    while (!held.isEmpty()) {
+    while (!held.isEmpty() && contact.isFreshFor(held.getOldest(), nowNs)) {
       PendingRequest request = held.getOldest();
       if (request.isPastClientTimeout(nowNs)) {
         // After a pause of this process, a fresh epoch would hide that its key may have expired.
@@ -450,54 +513,46 @@ final class ShardClient {
             request,
             RefusalCause.DEADLINE.createRefusal(
                 "deadline exceeded: the request timed out in the client"));
-      } else if (limiter.isShardRefusing(nowNs)
-          && request.getAgeNs(nowNs) >= MAX_REFUSING_WAIT_NS
-          && !request.hasExternalId()
-          && !request.isVersionQuery()) {
-        // Refusals open the window, and the held requests would reach the shard only to be refused.
-        shedOldestRequest("requests", nowNs);
-      } else if (isWindowFull(nowNs) && !request.isVersionQuery()) {
-        boolean isBurst = nowNs - windowOpenNs < MAX_BACKLOG_WAIT_NS;
-        if (isBurst || request.getAgeNs(nowNs) < MAX_OVERLOAD_WAIT_NS) {
-          return;
-        }
-        shedOldestRequest("requests", nowNs);
-      } else if (!contact.isBacklogFull()) {
-        sendFirstCopy(held.removeOldest(), nowNs);
-      } else if (request.getAgeNs(nowNs) < MAX_BACKLOG_WAIT_NS) {
+      } else if (request.isEvent() && isOverdue(request, nowNs)) {
+        shedRequest(request);
+      } else if (!hasRoomFor(request, nowNs)) {
         return;
       } else {
-        shedOldestRequest("bytes", nowNs);
+        sendFirstCopy(held.removeOldest(), nowNs);
       }
     }
   }
 
-  private void updateWindowState(long nowNs) {
-    isWindowEnforced =
-        limiter.isShardSlow(nowNs) || contact.isLagging() || (isWindowEnforced && !held.isEmpty());
-    if (held.isEmpty() || (!contact.isFresh(nowNs) && !contact.isLagging())) {
-      windowOpenNs = nowNs;
+  /** A request without an event is too small to load a link. */
+  private boolean hasRoomFor(PendingRequest request, long nowNs) {
+    boolean isWindowFull = window.isFull(sent.getSize(), nowNs);
+    if (!isWindowFull && !contact.isBacklogFull()) {
+      return true;
     }
+    return !request.isEvent()
+        && !(isWindowFull && window.isLeaderSaturated() && !request.isVersionQuery());
   }
 
-  private boolean isWindowFull(long nowNs) {
-    return isWindowEnforced && limiter.isFull(sent.getSize(), nowNs);
+  private boolean isOverdue(PendingRequest request, long nowNs) {
+    return (throttle.isShardOverloaded(nowNs) || nowNs - windowOpenNs >= MAX_BURST_NS)
+        && request.getAgeNs(nowNs)
+            >= (request.isRefusable() ? MAX_OVERLOAD_WAIT_NS : MAX_KEYED_WAIT_NS);
   }
 
-  /** Refuses the oldest held request, or has the shard do so if its id is external. */
-  private void shedOldestRequest(String resourceName, long nowNs) {
-    PendingRequest request = held.removeOldest();
-    if (request.hasExternalId()) {
-      request.shedPayload();
-      sendFirstCopy(request, nowNs);
+  /** Refuses a held {@code request}, or drops its payload so that its shard does. */
+  private void shedRequest(PendingRequest request) {
+    if (request.isRefusable()) {
+      request.complete(
+          Completion.createRefusal(
+              null,
+              RefusalCause.CLIENT_LIMIT.createRefusal(
+                  "overloaded: this client submits more "
+                      + (contact.isBacklogFull() ? "bytes" : "requests")
+                      + " than shard "
+                      + shard
+                      + " receives")));
     } else {
-      request.abandon(
-          RefusalCause.CLIENT_LIMIT.createRefusal(
-              "overloaded: this client submits more "
-                  + resourceName
-                  + " than shard "
-                  + shard
-                  + " receives"));
+      request.shedPayload();
     }
   }
 

@@ -36,6 +36,9 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
   /** By node, the relays since its link was cut. A reply returns through that of its request. */
   private final Map<Address, Set<Address>> usedRelays = new HashMap<>();
 
+  /** By node, when its last message arrived through a relay. */
+  private final Map<Address, Long> lastRelayedNs = new HashMap<>();
+
   private long clusterId = ClusterMap.NO_CLUSTER;
 
   /** Registers the handler of {@link Channel#CLIENT_RELAY} with {@code delegate}. */
@@ -86,6 +89,14 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
     return delegate.getBacklogBytes(route == null ? destination : route.relay());
   }
 
+  /** A relay forwards no keepalives, so only the relayed messages of a node show its life. */
+  @Override
+  public long getSilenceNs(Address node) {
+    long directNs = delegate.getSilenceNs(node);
+    Long relayedNs = lastRelayedNs.get(node);
+    return relayedNs == null ? directNs : Math.min(directNs, scheduler.getNowNs() - relayedNs);
+  }
+
   @Override
   public boolean isReceivingFrom(Address sender) {
     return delegate.isReceivingFrom(sender)
@@ -102,6 +113,7 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
   private void handleMessage(Address sender, ByteReader reader) {
     ClientRelayMessage message = ClientRelayMessage.readFrom(reader);
     Address node = message.peer();
+    lastRelayedNs.put(node, scheduler.getNowNs());
     if (message.kind() != Kind.PROBE) {
       Handler handler = handlers.get(message.kind());
       if (handler != null) {
@@ -110,6 +122,7 @@ public final class ClientRelayNetwork extends ForwardingNetwork {
     } else if (sender.equals(node)) {
       routes.remove(node);
       usedRelays.remove(node);
+      lastRelayedNs.remove(node);
     } else {
       routes.put(node, new Route(sender, scheduler.getNowNs()));
       usedRelays.computeIfAbsent(node, unused -> new HashSet<>()).add(sender);

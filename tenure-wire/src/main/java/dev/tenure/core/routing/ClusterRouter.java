@@ -17,7 +17,9 @@ import dev.tenure.core.routing.RoutingMessage.MapQuery;
 import dev.tenure.core.routing.RoutingMessage.MapReply;
 import dev.tenure.core.unit.ShardLayout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -35,9 +37,15 @@ import org.jspecify.annotations.Nullable;
  * Answers carry the version of the sender's map, which is how the router notices moved replicas.
  */
 public final class ClusterRouter implements ShardRouter {
-  private static final long QUERY_INTERVAL_NS = MILLISECONDS.toNanos(40);
-  private static final long SLOW_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(200);
-  private static final long MAX_QUERY_INTERVAL_NS = SECONDS.toNanos(1);
+  /** A new leader answers the queries that it has denied, so no failover waits for this. */
+  private static final long QUERY_INTERVAL_NS = MILLISECONDS.toNanos(200);
+
+  /** A live replica that owes so many answers is slow, and more queries would only queue. */
+  private static final int MAX_UNANSWERED_QUERIES = 2;
+
+  /** Such a replica gets one query in so many intervals, in case the others were lost. */
+  private static final int SLOW_QUERY_PERIOD = 5;
+
   private static final long MAP_QUERY_INTERVAL_NS = MILLISECONDS.toNanos(100);
   private static final long MAP_REFRESH_INTERVAL_NS = SECONDS.toNanos(5);
 
@@ -47,11 +55,10 @@ public final class ClusterRouter implements ShardRouter {
   /** A search that lasts longer than this is not explained by an ordinary election. */
   private static final long LONG_SEARCH_NS = SECONDS.toNanos(1);
 
-  private static final long MIN_LAG_NS = MILLISECONDS.toNanos(40);
-  private static final long LAG_TTL_NS = SECONDS.toNanos(4);
-  private static final int QUERY_INTERVAL_PER_LAG = 16;
-
   private static final long MISSING_LEADER_NS = MILLISECONDS.toNanos(750);
+
+  /** For how long the query to a live leader may be waiting in its queue. */
+  private static final long SLOW_LEADER_NS = SECONDS.toNanos(3);
 
   /** Outlasts two retransmission timeouts, so that a client's own packet loss blames no node. */
   private static final long UNREACHABLE_TIMEOUT_NS = MILLISECONDS.toNanos(1_600);
@@ -67,17 +74,15 @@ public final class ClusterRouter implements ShardRouter {
     /** The replicas that have answered during the current search. */
     final Set<Address> respondents = new TreeSet<>();
 
+    /** By replica, the query intervals of the current search since its last answer. */
+    final Map<Address, Integer> unansweredCounts = new HashMap<>();
+
     Address leader;
     long term;
     long searchStartNs;
     long lastSuspicionNs;
     long lastQueryNs;
     long previousQueryNs;
-
-    /** By how much the last answer of {@link #leader} exceeded the fastest, and when it came. */
-    long lagNs;
-
-    long answeredNs;
 
     /** Not null exactly during a search. */
     Scheduler.@Nullable Cancellable nextQuery;
@@ -94,7 +99,6 @@ public final class ClusterRouter implements ShardRouter {
   private final Scheduler scheduler;
   private final Network network;
   private final RandomGenerator random;
-  private final long createdNs;
   private final List<Route> routes = new ArrayList<>();
   private final List<IntConsumer> leaderListeners = new ArrayList<>();
   private final List<Runnable> readyCallbacks = new ArrayList<>();
@@ -104,7 +108,6 @@ public final class ClusterRouter implements ShardRouter {
   private @Nullable BiConsumer<Address, Address> relayProber;
   private Runnable refreshListener = () -> {};
   private @Nullable ClusterMap map;
-  private long minRoundTripNs = Long.MAX_VALUE;
   private long lastMapQueryNs;
   private long highestAnnouncedVersion;
 
@@ -112,7 +115,6 @@ public final class ClusterRouter implements ShardRouter {
     this.scheduler = scheduler;
     this.network = network;
     this.random = random;
-    this.createdNs = scheduler.getNowNs();
     this.handshakeFailures = new HandshakeFailures(scheduler);
     this.lastMapQueryNs = scheduler.getNowNs() - MAP_QUERY_INTERVAL_NS;
   }
@@ -228,8 +230,8 @@ public final class ClusterRouter implements ShardRouter {
       route.searchStartNs = nowNs;
       route.majorityLoss.clearEvidence();
       route.respondents.clear();
-      scheduleQuery(
-          route, Math.max(0, route.lastQueryNs + extendInterval(route, MIN_SEARCH_GAP_NS) - nowNs));
+      route.unansweredCounts.clear();
+      scheduleQuery(route, Math.max(0, route.lastQueryNs + MIN_SEARCH_GAP_NS - nowNs));
     }
   }
 
@@ -270,16 +272,13 @@ public final class ClusterRouter implements ShardRouter {
   @Override
   public boolean isLeaderMissing(int shard) {
     Route route = getRoute(shard);
-    return route.nextQuery != null
-        && scheduler.getNowNs() - route.searchStartNs > MISSING_LEADER_NS + 2 * getLagNs(shard);
-  }
-
-  @Override
-  public long getLagNs(int shard) {
-    Route route = getRoute(shard);
-    return route.lagNs >= MIN_LAG_NS && scheduler.getNowNs() - route.answeredNs < LAG_TTL_NS
-        ? route.lagNs
-        : 0;
+    if (route.nextQuery == null) {
+      return false;
+    }
+    boolean isSlow =
+        !route.respondents.contains(route.leader) && !network.isSuspected(route.leader);
+    return scheduler.getNowNs() - route.searchStartNs
+        > (isSlow ? SLOW_LEADER_NS : MISSING_LEADER_NS);
   }
 
   @Override
@@ -310,14 +309,6 @@ public final class ClusterRouter implements ShardRouter {
   void handleReply(Address sender, RoutingMessage message) {
     handshakeFailures.recordSuccess(sender);
     if (message instanceof MapReply reply) {
-      if (map == null) {
-        // The answer shows the round trip before this process has added any load.
-        network.send(
-            sender,
-            Channel.ROUTING,
-            new LeaderQuery(
-                reply.map().clusterId(), ClusterMap.METADATA_SHARD, scheduler.getNowNs()));
-      }
       updateMap(reply.map());
     } else if (message instanceof LeaderReply reply && map != null) {
       handleLeaderReply(sender, reply);
@@ -387,9 +378,7 @@ public final class ClusterRouter implements ShardRouter {
     }
     Route route = getRoute(reply.shard());
     route.respondents.add(sender);
-    if (reply.querySentNs() != LeaderReply.NO_QUERY) {
-      measureLag(route, sender, reply.querySentNs());
-    }
+    route.unansweredCounts.remove(sender);
     route.majorityLoss.recordReply(reply.isWaitingForMajority());
     // A lower term is normally a deposed leader's. But old or damaged disks can lose terms, so it
     // is accepted once a long search has found nothing better. A lower generation never is.
@@ -407,35 +396,12 @@ public final class ClusterRouter implements ShardRouter {
     }
   }
 
-  /** Subtracts the fastest round trip, so that distance alone is no lag. */
-  private void measureLag(Route route, Address sender, long querySentNs) {
-    long nowNs = scheduler.getNowNs();
-    if (querySentNs - createdNs < 0 || nowNs - querySentNs < 0) {
-      // An earlier process at this address sent the query, and its clock had another origin.
-      return;
-    }
-    if (!sender.equals(network.getLocalAddress())) {
-      minRoundTripNs = Math.min(minRoundTripNs, nowNs - querySentNs);
-    }
-    if (sender.equals(route.leader)) {
-      route.answeredNs = nowNs;
-      route.lagNs = nowNs - querySentNs - minRoundTripNs;
-    }
-  }
-
   private void setLeader(Route route, Address leader, long term) {
     route.leader = leader;
     route.term = term;
-    route.lagNs = 0;
     if (route.shard != ClusterMap.METADATA_SHARD) {
       leaderListeners.forEach(listener -> listener.accept(route.shard));
     }
-  }
-
-  /** Queries to a leader that lags would only add to its backlog. */
-  private long extendInterval(Route route, long intervalNs) {
-    return Math.clamp(
-        QUERY_INTERVAL_PER_LAG * getLagNs(route.shard), intervalNs, MAX_QUERY_INTERVAL_NS);
   }
 
   private void scheduleQuery(Route route, long delayNs) {
@@ -450,25 +416,21 @@ public final class ClusterRouter implements ShardRouter {
     route.majorityLoss.endQueryInterval(route.lastQueryNs, intervalNs);
     queryReplicas(route);
     reportSilentReplicas(route);
-    boolean isLong = isSearchLong(route);
-    if (isLong && isMapQueryDue()) {
+    if (isSearchLong(route) && isMapQueryDue()) {
       // Every replica that this map names may have left the cluster.
       queryMap(pickMember());
     }
-    scheduleQuery(
-        route, extendInterval(route, isLong ? SLOW_QUERY_INTERVAL_NS : QUERY_INTERVAL_NS));
+    scheduleQuery(route, QUERY_INTERVAL_NS);
   }
 
   /** The silent replica of a long search may be a leader that only this process cannot reach. */
   private void reportSilentReplicas(Route route) {
     long durationNs = scheduler.getNowNs() - route.searchStartNs;
     for (Address host : getHosts(route.shard)) {
-      if (route.respondents.contains(host)) {
+      if (route.respondents.contains(host) || !network.isSuspected(host)) {
         continue;
       }
-      if (durationNs > QUERY_INTERVAL_NS) {
-        suspicionListener.accept(host);
-      }
+      suspicionListener.accept(host);
       if (durationNs > UNREACHABLE_TIMEOUT_NS) {
         RoutingMessage complaint = new RoutingMessage.UnreachableNode(host);
         route.respondents.forEach(node -> network.send(node, Channel.ROUTING, complaint));
@@ -496,7 +458,12 @@ public final class ClusterRouter implements ShardRouter {
     route.lastQueryNs = scheduler.getNowNs();
     LeaderQuery query = new LeaderQuery(getMap().clusterId(), route.shard, route.lastQueryNs);
     for (Address host : getHosts(route.shard)) {
-      network.send(host, Channel.ROUTING, query);
+      int count = route.unansweredCounts.merge(host, 1, Integer::sum);
+      if (count <= MAX_UNANSWERED_QUERIES
+          || count % SLOW_QUERY_PERIOD == 0
+          || network.isSuspected(host)) {
+        network.send(host, Channel.ROUTING, query);
+      }
     }
   }
 

@@ -75,7 +75,7 @@ public interface ShardRouter {
 
   /**
    * Returns whether the replicas of {@code shard} were queried after {@code sinceNs}, and have had
-   * a whole interval to answer. Queries are up to a second apart after a late answer.
+   * a whole interval to answer.
    */
   default boolean hasSearchedSince(int shard, long sinceNs) {
     return true;
