@@ -40,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  * if every earlier one is stored as refused, so at most the last one commits. The tries expire
  * together, from the last to the first. From cluster version 9, a forbidden call does not bind the
  * key to its fingerprint.
+ *
+ * <p>From that version, a lasting overload refuses first tries by a bit in a {@link
+ * RefusedKeyFilter}. Such a try never runs: when the shard has time for a copy of it, its refusal
+ * is stored after all, and the copy is sent on to the second try.
  */
 final class OutcomeTable {
   /**
@@ -49,6 +53,9 @@ final class OutcomeTable {
 
   /** Bounds the outcomes of one key. The refusal of its last try is repeated. */
   private static final int MAX_TRY_COUNT = 1000;
+
+  /** For one epoch. Only a stored refusal binds a key to its call, and explains itself later. */
+  private static final int MAX_STORED_OVERLOAD_REFUSALS = 1024;
 
   /** A call that waits in its client gets the epoch of up to this long after its submission. */
   private static final long MAX_DATING_DELAY_NS = 10_000_000_000L;
@@ -72,6 +79,7 @@ final class OutcomeTable {
   private final LeaderTerm leader;
   private final RowCursor row;
   private final EpochHistory history;
+  private final RefusedKeyFilter overloadedKeys;
 
   private final ByteWriter scratch = new ByteWriter();
 
@@ -80,12 +88,14 @@ final class OutcomeTable {
 
   private final long termStartNs;
   private long epochStartNs;
+  private int overloadRefusalCount;
   private Scheduler.@Nullable Cancellable epochTimer;
 
   OutcomeTable(LeaderTerm leader) {
     this.leader = leader;
     this.row = leader.getStore().openCursor(SystemContexts.OUTCOMES);
     this.epoch = readEpoch(leader.getStore());
+    this.overloadedKeys = RefusedKeyFilter.createForOverload(leader);
     this.history =
         new EpochHistory(
             leader.getEnvironment().scheduler(), leader.getTerm(), epoch, openStoredHistory());
@@ -276,6 +286,26 @@ final class OutcomeTable {
     }
   }
 
+  /**
+   * Refuses the first try of the key of {@code id} without storing an outcome, unless this epoch
+   * has had so few refusals for overload that their outcomes take little room.
+   */
+  boolean tryFilterFirstTry(RequestId id) {
+    if (overloadRefusalCount < MAX_STORED_OVERLOAD_REFUSALS) {
+      overloadRefusalCount++;
+      return false;
+    }
+    overloadedKeys.addKey(id, computeRenewalEpoch());
+    return true;
+  }
+
+  /** Returns whether the try at {@code key} must not run, although it has no outcome. */
+  boolean isTryFiltered(RequestId id, byte[] key) {
+    return id.isKeyed()
+        && OutcomeKeys.readTryIndex(key, 0) == 0
+        && overloadedKeys.mayContainKey(id);
+  }
+
   /** Returns the epoch from which the outcome of a keyed call that arrives now is retained. */
   private long computeRenewalEpoch() {
     return getRemainingEpochNs() < MAX_DATING_DELAY_NS ? epoch + 1 : epoch;
@@ -357,6 +387,7 @@ final class OutcomeTable {
         .getLog()
         .runAfterCommit(() -> {
           epoch++;
+          overloadRefusalCount = 0;
           epochStartNs = leader.getNowNs();
           scheduleClockTick();
           sweepExpired(RefusedKeyFilter.KEY_PREFIX);

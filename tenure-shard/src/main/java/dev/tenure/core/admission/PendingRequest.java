@@ -61,6 +61,9 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   /** Whether an attempt has stored its outcome since it became pending. */
   boolean hasStoredOutcome;
 
+  /** Whether its refusal only closes a filtered try, so that its call goes on to the next. */
+  boolean opensNextTry;
+
   /** Whether a refusal was logged in place of its large result. */
   boolean isResultDiscarded;
 

@@ -6,22 +6,37 @@ import dev.tenure.core.request.RequestId;
 import dev.tenure.core.unit.SystemContexts;
 
 /**
- * The idempotency keys that were refused when their shard had no room for an outcome: for each
- * epoch, a Bloom filter with one hash and a bounded size. A false positive refuses a new key.
+ * Idempotency keys that were refused without a stored outcome: for each epoch, a Bloom filter with
+ * one hash and a bounded size.
  *
  * <p>A filter is split into units, so that a refusal logs little. Like an outcome, each unit starts
  * with its epoch, and is deleted once the requests of that epoch have expired.
  */
 final class RefusedKeyFilter {
+  /** That of the filter for full storage. All other units that expire follow it. */
   static final byte[] KEY_PREFIX = {0, 3};
 
-  private static final int UNIT_COUNT = 64;
+  private static final byte[] OVERLOAD_KEY_PREFIX = {0, 4};
   private static final int BITMAP_BYTES = 128;
 
   private final LeaderTerm leader;
+  private final byte[] keyPrefix;
+  private final int unitCount;
 
-  RefusedKeyFilter(LeaderTerm leader) {
+  private RefusedKeyFilter(LeaderTerm leader, byte[] keyPrefix, int unitCount) {
     this.leader = leader;
+    this.keyPrefix = keyPrefix;
+    this.unitCount = unitCount;
+  }
+
+  /** Every try of its keys is refused, so a false positive refuses a new key. */
+  static RefusedKeyFilter createForFullStorage(LeaderTerm leader) {
+    return new RefusedKeyFilter(leader, KEY_PREFIX, /* unitCount= */ 64);
+  }
+
+  /** Only the first try of its keys is refused, so a false positive costs a round trip. */
+  static RefusedKeyFilter createForOverload(LeaderTerm leader) {
+    return new RefusedKeyFilter(leader, OVERLOAD_KEY_PREFIX, /* unitCount= */ 2_048);
   }
 
   void addKey(RequestId id, long epoch) {
@@ -51,30 +66,30 @@ final class RefusedKeyFilter {
         .anyMatch(unit -> hasBit(unit.value(), id));
   }
 
-  private static byte[] createKey(RequestId id, long epoch) {
+  private byte[] createKey(RequestId id, long epoch) {
     int unitIndex = getBitIndex(id) / Byte.SIZE / BITMAP_BYTES;
-    return new ByteWriter()
-        .writeRaw(KEY_PREFIX)
-        .writeByte(unitIndex)
-        .writeLong(epoch)
-        .toByteArray();
+    ByteWriter writer = new ByteWriter().writeRaw(keyPrefix);
+    if (unitCount > 1 << Byte.SIZE) {
+      writer.writeByte(unitIndex >> Byte.SIZE);
+    }
+    return writer.writeByte(unitIndex & 0xff).writeLong(epoch).toByteArray();
   }
 
-  private static boolean hasBit(byte[] value, RequestId id) {
+  private boolean hasBit(byte[] value, RequestId id) {
     return (value[getByteIndex(value, id)] & getMask(id)) != 0;
   }
 
-  private static int getByteIndex(byte[] value, RequestId id) {
+  private int getByteIndex(byte[] value, RequestId id) {
     return value.length - 1 - getBitIndex(id) / Byte.SIZE % BITMAP_BYTES;
   }
 
-  private static int getMask(RequestId id) {
+  private int getMask(RequestId id) {
     return 1 << (getBitIndex(id) % Byte.SIZE);
   }
 
   /** The other half of the key's hash has selected the shard. */
-  private static int getBitIndex(RequestId id) {
+  private int getBitIndex(RequestId id) {
     return Math.floorMod(
-        id.session().getMostSignificantBits(), UNIT_COUNT * BITMAP_BYTES * Byte.SIZE);
+        id.session().getMostSignificantBits(), unitCount * BITMAP_BYTES * Byte.SIZE);
   }
 }

@@ -82,8 +82,9 @@ public final class RequestAdmission {
     this.outcomes = new OutcomeTable(leader);
     this.requests =
         new PendingRequests(leader, outcomes, events.getDiagnostics(), this::forgetHandDown);
-    this.settlement = new RequestSettlement(leader, coordinator, outcomes, requests);
-    this.refusedKeys = new RefusedKeyFilter(leader);
+    this.settlement =
+        new RequestSettlement(leader, coordinator, outcomes, requests, events::getActiveVersion);
+    this.refusedKeys = RefusedKeyFilter.createForFullStorage(leader);
     this.queue = AdmissionQueue.createForRequests(leader);
     this.versionQueries = AdmissionQueue.createForRequests(leader);
     this.handDowns =
@@ -285,6 +286,9 @@ public final class RequestAdmission {
     if (revocation != null) {
       pending.ticket = ticket;
       settlement.settleRequest(pending, EventOutcome.createRefusal(revocation), -1);
+    } else if (outcomes.isTryFiltered(pending.request.id(), pending.outcomeKey)) {
+      pending.ticket = ticket;
+      settlement.openSecondTry(pending);
     } else {
       startedCounter.increment();
       pending.ticket = ticket;

@@ -1,6 +1,8 @@
 package dev.tenure.core.admission;
 
+import dev.tenure.RefusalCode;
 import dev.tenure.core.access.Demand;
+import dev.tenure.core.codec.ByteWriter;
 import dev.tenure.core.commit.Attempt;
 import dev.tenure.core.commit.AttemptListener;
 import dev.tenure.core.commit.Coordinator;
@@ -9,10 +11,13 @@ import dev.tenure.core.commit.Plan;
 import dev.tenure.core.event.EventOutcome;
 import dev.tenure.core.event.EventRefusals;
 import dev.tenure.core.event.EventSpec;
+import dev.tenure.core.map.ClusterVersion;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
+import dev.tenure.core.request.OutcomeKeys;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.store.StorageLevel;
+import java.util.function.IntSupplier;
 
 /**
  * Answers a request whose own event has logged no outcome: from the table, without a log entry, or
@@ -28,13 +33,25 @@ final class RequestSettlement {
           RefusalCause.MEMORY.createRefusal(
               "overloaded: the event changed nothing, and its result was too large to keep for a repeated request"));
 
+  private static final EventOutcome FILTERED_REFUSAL =
+      EventOutcome.createRefusal(RefusalCause.ADMISSION_QUEUE.createRefusal("overloaded"));
+
+  private static final EventOutcome SECOND_TRY =
+      new EventOutcome(Reply.Status.NEXT_TRY, 0, new ByteWriter().writeVarInt(1).toByteArray());
+
   private final LeaderTerm leader;
   private final Coordinator coordinator;
   private final OutcomeTable outcomes;
   private final PendingRequests requests;
+  private final IntSupplier activeVersion;
 
   RequestSettlement(
-      LeaderTerm leader, Coordinator coordinator, OutcomeTable outcomes, PendingRequests requests) {
+      LeaderTerm leader,
+      Coordinator coordinator,
+      OutcomeTable outcomes,
+      PendingRequests requests,
+      IntSupplier activeVersion) {
+    this.activeVersion = activeVersion;
     this.leader = leader;
     this.coordinator = coordinator;
     this.outcomes = outcomes;
@@ -69,6 +86,12 @@ final class RequestSettlement {
     boolean isResentResult = pending.copies.size() > 1 && outcome.status() != Reply.Status.REFUSED;
     if (!pending.needsLoggedOutcome && !isResentResult && !requests.isOutcomeHeld(pending)) {
       requests.finishRequest(pending, outcome, false, routingShard);
+    } else if (isFilterable(pending, outcome) && outcomes.tryFilterFirstTry(pending.request.id())) {
+      leader.incrementCounter("admission.filtered_refusals");
+      // The bit may have been set before, and a later leader may have committed the second try.
+      leader
+          .getLog()
+          .runAfterConfirmation(() -> requests.finishRequest(pending, outcome, true, routingShard));
     } else if (requests.isStorageAt(StorageLevel.EXHAUSTED)) {
       // No answer would be final without a stored outcome.
       requests.removeRequest(pending);
@@ -117,6 +140,26 @@ final class RequestSettlement {
       throw new IllegalStateException(
           "request " + pending.request.id() + " is superseded, but has no outcome");
     }
+  }
+
+  /** Stores the refusal of a filtered first try, and sends its copies on to the second. */
+  void openSecondTry(PendingRequest pending) {
+    pending.opensNextTry = true;
+    settleRequest(pending, FILTERED_REFUSAL, -1);
+  }
+
+  /**
+   * Returns whether {@code outcome} refuses a first try as overloaded, which no attempt can run.
+   */
+  private boolean isFilterable(PendingRequest pending, EventOutcome outcome) {
+    Refusal refusal = pending.request.id().isKeyed() ? outcome.findRefusal() : null;
+    return refusal != null
+        && refusal.getCode() == RefusalCode.OVERLOADED
+        && OutcomeKeys.readTryIndex(pending.outcomeKey, 0) == 0
+        && !pending.opensNextTry
+        && !pending.wasHandedDown()
+        && !requests.isOutcomeHeld(pending)
+        && activeVersion.getAsInt() >= ClusterVersion.VERSION_9;
   }
 
   private static boolean isVersionRefusal(EventOutcome outcome) {
@@ -190,8 +233,16 @@ final class RequestSettlement {
       pending.isResultDiscarded =
           PendingRequests.isLarge(outcome) && !pending.request.id().isKeyed();
       EventOutcome stored = pending.isResultDiscarded ? DISCARDED_RESULT : outcome;
-      attempt.commitPlan(
-          stored.encode(), () -> requests.finishRequest(pending, outcome, true, routingShard));
+      attempt.commitPlan(stored.encode(), this::sendAnswer);
+    }
+
+    private void sendAnswer() {
+      if (!pending.opensNextTry) {
+        requests.finishRequest(pending, outcome, true, routingShard);
+      } else if (!pending.isAnswered) {
+        requests.removeRequest(pending);
+        requests.sendReply(pending, SECOND_TRY, false, -1);
+      }
     }
 
     @Override
