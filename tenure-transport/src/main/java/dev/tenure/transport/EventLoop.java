@@ -6,7 +6,6 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Instant;
@@ -59,6 +58,10 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   private long longInputNs;
 
   private Runnable longInputListener = () -> {};
+
+  /** When the input that is being handled was posted by another loop, or found in a socket. */
+  private long inputArrivalNs;
+
   private boolean hasInput;
   private boolean isRunningInputTasks;
   private volatile @Nullable EventLoop ioLoop;
@@ -101,14 +104,6 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public long getCompilationTimeNs() {
-    CompilationMXBean compiler = CpuClock.COMPILER;
-    return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
-        ? 0
-        : TimeUnit.MILLISECONDS.toNanos(compiler.getTotalCompilationTime());
-  }
-
-  @Override
   public void execute(Runnable task) {
     try {
       nettyLoop.execute(() -> runGuarded(task));
@@ -121,7 +116,11 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   /** Runs {@code task} when the loop next reads its sockets. Thread-safe. */
   void executeAsInput(Runnable task) {
     if (!isStopped) {
-      inputTasks.add(task);
+      long postedNs = System.nanoTime();
+      inputTasks.add(() -> {
+        inputArrivalNs = postedNs;
+        task.run();
+      });
       nettyLoop.interruptPoll();
     }
   }
@@ -236,7 +235,9 @@ public final class EventLoop implements Scheduler, AutoCloseable {
       longInputNs = nowNs + FailureDetector.KEEPALIVE_INTERVAL_NS;
       runGuarded(longInputListener);
     }
-    if (hasInput && nowNs - inputSliceEndNs < 0) {
+    if (!hasInput) {
+      inputArrivalNs = nowNs;
+    } else if (nowNs - inputSliceEndNs < 0) {
       return;
     }
     if (hasInput) {
@@ -247,6 +248,11 @@ public final class EventLoop implements Scheduler, AutoCloseable {
     }
     hasInput = true;
     inputSliceEndNs = nowNs + MAX_INPUT_SLICE_NS;
+  }
+
+  /** See {@link dev.tenure.core.environment.Network#getInputDelayNs}. */
+  long getInputDelayNs() {
+    return hasInput ? System.nanoTime() - inputArrivalNs : 0;
   }
 
   void reportFailure(Throwable failure) {
@@ -302,7 +308,6 @@ public final class EventLoop implements Scheduler, AutoCloseable {
   /** Looking the bean up is slow, and a client, which never needs it, should not load it. */
   private static final class CpuClock {
     static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-    static final @Nullable CompilationMXBean COMPILER = ManagementFactory.getCompilationMXBean();
   }
 
   private final class NettyLoop extends SingleThreadIoEventLoop implements IterationPacer.Loop {
@@ -347,6 +352,7 @@ public final class EventLoop implements Scheduler, AutoCloseable {
       hasInput = false;
       int eventCount = super.runIo();
       runInputTasks();
+      hasInput = false;
       return eventCount;
     }
 

@@ -177,6 +177,11 @@ public final class TcpNetwork implements Network {
   }
 
   @Override
+  public long getInputDelayNs() {
+    return loop.getInputDelayNs();
+  }
+
+  @Override
   public long getSilenceNs(Address node) {
     return node.equals(localAddress) || isClientAddress(node)
         ? 0

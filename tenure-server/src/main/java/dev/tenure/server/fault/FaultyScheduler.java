@@ -34,11 +34,6 @@ final class FaultyScheduler implements Scheduler {
   }
 
   @Override
-  public long getCompilationTimeNs() {
-    return delegate.getCompilationTimeNs();
-  }
-
-  @Override
   public void execute(Runnable task) {
     delegate.execute(task);
   }

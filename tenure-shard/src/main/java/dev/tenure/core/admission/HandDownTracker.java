@@ -93,9 +93,11 @@ final class HandDownTracker {
       return;
     }
     leader.getLinks().recordRoundTrip(pending.handedToShard);
+    recordAnswer(pending);
     if (outcome.status() == Reply.Status.READY) {
-      leaveSendWindow(pending);
-    } else if (outcome.status() == Reply.Status.NOT_LEADER) {
+      return;
+    }
+    if (outcome.status() == Reply.Status.NOT_LEADER) {
       events.forgetContext(pending.handedToShard, pending.handedFor);
       pending.declineCount++;
       takeBack(pending);
@@ -133,13 +135,21 @@ final class HandDownTracker {
     List.copyOf(handedDown).forEach(this::removeRequest);
   }
 
-  private void leaveSendWindow(PendingRequest pending) {
+  /** Reports an acknowledgment or an outcome from the shard that {@code pending} was handed to. */
+  void recordAnswer(PendingRequest pending) {
     if (pending.isInSendWindow) {
-      pending.isInSendWindow = false;
       leader
           .getLinks()
           .getHandDownWindow(pending.handedToShard)
-          .removeMessage(pending.handDownSentNs);
+          .recordAnswer(pending.handDownSentNs);
+    }
+    leaveSendWindow(pending);
+  }
+
+  private void leaveSendWindow(PendingRequest pending) {
+    if (pending.isInSendWindow) {
+      pending.isInSendWindow = false;
+      leader.getLinks().getHandDownWindow(pending.handedToShard).removeMessage();
     }
   }
 

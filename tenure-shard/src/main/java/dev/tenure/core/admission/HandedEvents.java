@@ -79,7 +79,7 @@ public final class HandedEvents {
                 ? OutboxKeys.appendShard(message.outcomeKey(), fromShard)
                 : message.payload(),
             isFollowUp ? null : Plan.createOutcomeClaim(fromShard, message.outcomeKey()),
-            PendingRequest.computeDeadline(leader.getNowNs(), message.timeoutMs()),
+            PendingRequest.computeDeadline(leader.getArrivalNs(), message.timeoutMs()),
             false,
             false,
             message.contended(),
@@ -106,6 +106,11 @@ public final class HandedEvents {
           acceptedOrigins.remove(origin);
           handBack(origin, EventOutcome.createRefusal(refusal), false);
         });
+  }
+
+  /** See {@link AdmissionQueue#getWaitNs}. */
+  public long getWaitNs() {
+    return queue.getWaitNs();
   }
 
   /** Reviews the queue's window, and returns whether any event is running or queued. */

@@ -101,16 +101,16 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
       RequestId replyId,
       Request request,
       byte[] outcomeKey,
-      long nowNs) {
+      long arrivalNs) {
     this.client = client;
     this.request = request;
     this.outcomeKey = outcomeKey;
-    this.arrivalNs = nowNs;
+    this.arrivalNs = arrivalNs;
     this.copies.add(
         new Copy(
             client, replyId, request.copy(), request.kind() == Request.Kind.LOOK_UP, isRevoked));
     this.needsLoggedOutcome = request.kind() != Request.Kind.ONLY_COPY;
-    this.deadlineNs = computeDeadline(nowNs, request.timeoutMs());
+    this.deadlineNs = computeDeadline(arrivalNs, request.timeoutMs());
   }
 
   /**
@@ -189,7 +189,7 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
     return false;
   }
 
-  static long computeDeadline(long nowNs, int timeoutMs) {
-    return nowNs + Math.min(TimeUnit.MILLISECONDS.toNanos(timeoutMs), EventSpec.MAX_TIMEOUT_NS);
+  static long computeDeadline(long arrivalNs, int timeoutMs) {
+    return arrivalNs + Math.min(TimeUnit.MILLISECONDS.toNanos(timeoutMs), EventSpec.MAX_TIMEOUT_NS);
   }
 }

@@ -113,7 +113,7 @@ public final class RequestAdmission {
     Refusal revocation = TokenCheck.findRevocation(client, leader.getStore());
     PendingRequest pending =
         new PendingRequest(
-            client, revocation != null, aliased.id(), request, outcomeKey, leader.getNowNs());
+            client, revocation != null, aliased.id(), request, outcomeKey, leader.getArrivalNs());
     if (request.kind() == Request.Kind.PROBE) {
       requests.sendStatus(pending, Reply.Status.READY);
       return;
@@ -200,6 +200,7 @@ public final class RequestAdmission {
     }
     pending.hasStoredOutcome = true;
     if (!isCoordinatedHere) {
+      handDowns.recordAnswer(pending);
       // The decision is durable at the coordinator, so the answer need not wait for this shard's
       // log.
       requests.finishRequest(pending, EventOutcome.readFrom(new ByteReader(outcome)), true, -1);
@@ -218,11 +219,6 @@ public final class RequestAdmission {
     return handDowns.checkTimeouts(nowNs)
         || queue.hasQueuedEvents()
         || versionQueries.hasQueuedEvents();
-  }
-
-  /** See {@link AdmissionQueue#recordSpreading}. */
-  public void recordSpreading() {
-    queue.recordSpreading();
   }
 
   public void reviewQueue() {

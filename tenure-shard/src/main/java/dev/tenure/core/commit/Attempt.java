@@ -273,7 +273,7 @@ public final class Attempt extends AttemptTable.Entry<Attempt> {
     if (stage != null) {
       stage.recordAnswer(part);
     }
-    part.leaveWindow();
+    part.recordAnswer();
     leader.getLinks().recordRoundTrip(shard);
     part.isGated = answer instanceof Waiting waiting && waiting.queuedAt().isGated();
     if (!(answer instanceof Granted) && !part.isGated) {

@@ -39,6 +39,7 @@ import dev.tenure.core.commit.ShardMessage.StorageReport;
 import dev.tenure.core.commit.ShardMessage.Waiting;
 import dev.tenure.core.commit.ShardMessage.WarmingPlan;
 import dev.tenure.core.environment.Message;
+import dev.tenure.core.flow.QueueDelays;
 import dev.tenure.core.store.StorageLevel;
 import dev.tenure.core.unit.ClaimCursor;
 import dev.tenure.core.unit.ContextKey;
@@ -46,8 +47,12 @@ import dev.tenure.core.unit.ShareKey;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The wire format of the commit channel: the two shards, a type tag and the message's fields. */
-public record Envelope(int fromShard, int toShard, ShardMessage message) implements Message {
+/**
+ * The wire format of the commit channel: the two shards, a type tag, the message's fields and the
+ * sender's {@code delays}.
+ */
+public record Envelope(int fromShard, int toShard, ShardMessage message, QueueDelays delays)
+    implements Message {
   private enum Type {
     PREPARE,
     GRANTED,
@@ -81,6 +86,11 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
 
   private static final Type[] TYPES = Type.values();
 
+  /** Creates an envelope that reports no delays, as one that no leader sends. */
+  public Envelope(int fromShard, int toShard, ShardMessage message) {
+    this(fromShard, toShard, message, QueueDelays.UNKNOWN);
+  }
+
   public static Envelope readFrom(ByteReader reader) {
     return readFrom(reader, new ClaimCursor());
   }
@@ -89,7 +99,8 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
   public static Envelope readFrom(ByteReader reader, ClaimCursor cursor) {
     int fromShard = reader.readVarInt();
     int toShard = reader.readVarInt();
-    return new Envelope(fromShard, toShard, readMessage(reader, toShard, cursor));
+    ShardMessage message = readMessage(reader, toShard, cursor);
+    return new Envelope(fromShard, toShard, message, QueueDelays.readFrom(reader));
   }
 
   public Envelope createReply(ShardMessage reply) {
@@ -330,6 +341,7 @@ public record Envelope(int fromShard, int toShard, ShardMessage message) impleme
               .writeList(moved.contended(), ContextKey::writeTo);
       case NotLeader _ -> writer.writeEnum(Type.NOT_LEADER);
     }
+    delays.writeTo(writer);
   }
 
   private static void writePrepare(ByteWriter writer, Prepare prepare) {

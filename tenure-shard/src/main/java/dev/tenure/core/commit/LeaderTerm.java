@@ -8,6 +8,7 @@ import dev.tenure.core.environment.MemoryAccount;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
 import dev.tenure.core.flow.FlowHost;
+import dev.tenure.core.flow.QueueDelays;
 import dev.tenure.core.flow.Stall;
 import dev.tenure.core.flow.Ticker;
 import dev.tenure.core.partition.PartitionLog;
@@ -70,6 +71,7 @@ public final class LeaderTerm implements FlowHost {
   private final ClaimCursor cursor = new ClaimCursor();
   private final Ticker ticker;
   private final SubscriptionServer subscriptions;
+  private QueueDelays queueDelays = QueueDelays.NONE;
   private boolean isEnded;
 
   public LeaderTerm(
@@ -187,19 +189,30 @@ public final class LeaderTerm implements FlowHost {
     return environment.scheduler().getNowNs();
   }
 
+  /** Returns when the message that is being handled reached this node. */
+  public long getArrivalNs() {
+    return getNowNs() - environment.network().getInputDelayNs();
+  }
+
   public void incrementCounter(String name) {
     environment.counters().increment(name);
   }
 
+  /** Sets what messages report until the next tick. Hand-downs queue for {@code handDownWaitNs}. */
+  public void updateQueueDelays(long handDownWaitNs) {
+    long loopNs = ticker.getQueueDelayNs();
+    queueDelays = new QueueDelays(loopNs, Math.max(loopNs, handDownWaitNs));
+  }
+
   public void sendMessage(int toShard, ShardMessage message, Urgency urgency) {
-    links.sendToLeader(new Envelope(shard, toShard, message), urgency);
+    links.sendToLeader(new Envelope(shard, toShard, message, queueDelays), urgency);
   }
 
   /**
    * Sends to the node from which {@code toShard} last wrote, which is more certain than the router.
    */
   public void sendReply(Address node, int toShard, ShardMessage message, Urgency urgency) {
-    links.sendToNode(node, new Envelope(shard, toShard, message), urgency);
+    links.sendToNode(node, new Envelope(shard, toShard, message, queueDelays), urgency);
   }
 
   /** Runs {@code task} after {@code delayNs}, unless the term has ended by then. */
@@ -238,8 +251,14 @@ public final class LeaderTerm implements FlowHost {
   }
 
   @Override
-  public boolean isShardSilent(int otherShard) {
-    return links.isSilent(otherShard);
+  public boolean hasShardFailed(int otherShard) {
+    return links.isSilent(otherShard)
+        && (!ticker.wasLatelyBusy() || links.isLeaderLost(otherShard));
+  }
+
+  @Override
+  public boolean isShardBacklogged(int otherShard) {
+    return links.getSendWindow(otherShard).isBacklogged();
   }
 
   @Override

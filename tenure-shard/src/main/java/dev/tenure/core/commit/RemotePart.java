@@ -166,10 +166,18 @@ final class RemotePart extends Part {
         : 0;
   }
 
+  /** Frees the prepare's place in the send window at its first answer. */
+  void recordAnswer() {
+    if (isInWindow) {
+      leader.getLinks().getSendWindow(shard).recordAnswer(lastContactNs);
+    }
+    leaveWindow();
+  }
+
   void leaveWindow() {
     if (isInWindow) {
       isInWindow = false;
-      leader.getLinks().getSendWindow(shard).removeMessage(lastContactNs);
+      leader.getLinks().getSendWindow(shard).removeMessage();
     }
   }
 

@@ -5,6 +5,7 @@ import dev.tenure.core.environment.Channel;
 import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.environment.Urgency;
+import dev.tenure.core.flow.QueueDelays;
 import dev.tenure.core.flow.ResendLimiter;
 import dev.tenure.core.flow.SendWindow;
 import dev.tenure.core.flow.Stall;
@@ -48,6 +49,9 @@ public final class ShardLinks {
 
     /** The term of the shard's current leader, if a prepare or a grant has shown it, else 0. */
     long leaderTerm;
+
+    /** The delay that the leader has last reported for its loop, if that is saturated, else 0. */
+    long lagNs;
 
     long lastReportNs;
     long silentSinceNs;
@@ -113,6 +117,14 @@ public final class ShardLinks {
   /** Returns the window of the hand-downs to {@code shard} whose events have not started. */
   public SendWindow getHandDownWindow(int shard) {
     return getLink(shard).handDownWindow;
+  }
+
+  /** Notes the {@code delays} of a message from {@code shard}, before the message is handled. */
+  public void recordQueueDelays(int shard, QueueDelays delays) {
+    Link link = getLink(shard);
+    link.lagNs = delays.isSaturated() ? delays.loopNs() : 0;
+    link.sendWindow.setReceiverDelay(delays.loopNs());
+    link.handDownWindow.setReceiverDelay(delays.handDownNs());
   }
 
   /** Returns the refusal of an event because too many others wait for {@code shard}. */
@@ -211,7 +223,12 @@ public final class ShardLinks {
 
   /** Returns how often to tell {@code shard} that others wait for one of its attempts. */
   long getInquiryIntervalNs(int shard) {
-    return getStuckTimeoutNs() + INQUIRY_INTERVAL_PER_LAG * router.getLagNs(shard);
+    return getStuckTimeoutNs() + INQUIRY_INTERVAL_PER_LAG * getLink(shard).lagNs;
+  }
+
+  /** Returns whether {@code shard} has no leader that shows any sign of life. */
+  boolean isLeaderLost(int shard) {
+    return isLeaderMissing(shard) || environment.network().isSuspected(getLeader(shard));
   }
 
   boolean isLeaderMissing(int shard) {
@@ -290,7 +307,7 @@ public final class ShardLinks {
 
   /** Returns whether to resend a request whose answer has been overdue since {@code dueNs}. */
   boolean tryResend(int shard, long dueNs, long nowNs) {
-    return getLink(shard).resends.tryResend(dueNs, router.getLagNs(shard) > 0, nowNs);
+    return getLink(shard).resends.tryResend(dueNs, getLink(shard).lagNs > 0, nowNs);
   }
 
   /** Returns why a silent {@code shard} causes a refusal. Its leader may still answer queries. */

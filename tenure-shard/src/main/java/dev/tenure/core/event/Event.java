@@ -153,6 +153,11 @@ final class Event implements AttemptListener, RunningEvent {
     return state == EventState.COMMITTING;
   }
 
+  @Override
+  public int findDeferringShard() {
+    return state == EventState.DEFERRED && deferral != null ? deferral.getShard() : -1;
+  }
+
   /** Returns whether the next run is the first, which may become one of the {@link LocalReads}. */
   boolean isFirstSharedRun() {
     return !attempts.hasStarted();
@@ -293,7 +298,9 @@ final class Event implements AttemptListener, RunningEvent {
     // An attempt that may hold access must not make others wait for a window too.
     boolean mayHoldAccess =
         attempts.getStalePlanCount() > 0 || attempts.getCurrent().getId().isCarried();
-    deferral = mayHoldAccess ? null : PrepareDeferral.createIfNeeded(leader, this, plan);
+    // A move or a split is what ends an overload.
+    boolean isUrgent = mayHoldAccess || spec.origin() == EventInput.Origin.SYSTEM;
+    deferral = isUrgent ? null : PrepareDeferral.createIfNeeded(leader, this, plan);
     if (deferral != null) {
       enterState(EventState.DEFERRED);
       plannedChangeCount = events.nodeState.getPlacementChangeCount();

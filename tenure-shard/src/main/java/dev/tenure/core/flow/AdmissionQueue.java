@@ -63,7 +63,7 @@ public final class AdmissionQueue {
   private final FlowHost host;
   private final String refusalReason;
   private final EventWindow window;
-  private final Backlog<Ticket> queue;
+  private final Backlog<Ticket> queue = new Backlog<>();
   private final Counters.Counter queuedCounter;
   private final Counters.Counter refusalCounter;
 
@@ -72,12 +72,12 @@ public final class AdmissionQueue {
 
   private long totalByteCount;
   private boolean isStartScheduled;
+  private boolean hasQueuedSinceTick;
 
   private AdmissionQueue(FlowHost host, boolean isForHandDowns, String refusalFormat) {
     this.host = host;
     this.refusalReason = refusalFormat.formatted(host.getShard());
     this.window = new EventWindow(host, isForHandDowns);
-    this.queue = new Backlog<>(host.getEnvironment().scheduler()::getCompilationTimeNs);
     this.queuedCounter = host.getEnvironment().counters().getCounter("admission.queued_events");
     this.refusalCounter =
         host.getEnvironment().counters().getCounter("admission.overload_refusals");
@@ -128,14 +128,15 @@ public final class AdmissionQueue {
       startEvent(ticket);
     } else {
       nextExpiryNs = Math.min(nextExpiryNs, latestStartNs);
+      hasQueuedSinceTick = true;
       queuedCounter.increment();
       host.getTicker().requestTick();
     }
   }
 
-  /** Treats the queue as a burst for a while, because a hot shard is moving its load away. */
-  public void recordSpreading() {
-    queue.recordSpreading(getNowNs());
+  /** Returns for how long the oldest queued event has waited, or 0 if there is none. */
+  public long getWaitNs() {
+    return queue.getWaitNs(getNowNs());
   }
 
   public boolean hasQueuedEvents() {
@@ -145,14 +146,11 @@ public final class AdmissionQueue {
   /** Replaces the stalled and the old events in the window by queued ones. Called on every tick. */
   public void reviewWindow() {
     long nowNs = getNowNs();
-    window.updateCapacity(nowNs);
-    queue.recordTick(nowNs);
-    if (host.getTicker().isLoopBusy()) {
-      queue.recordBusyConsumer(nowNs);
-    }
-    if (window.isShrunk()) {
+    window.updateCapacity(nowNs, hasQueuedSinceTick || !queue.isEmpty());
+    hasQueuedSinceTick = false;
+    if (window.isCongested(nowNs)) {
       // A window that shrinks starts nothing, but that is overload and no failover.
-      queue.recordService(nowNs);
+      queue.recordCongestion(nowNs);
     }
     while (queue.isFirstOverdue(nowNs)) {
       refuseQueuedTicket(queue.removeFirst(nowNs));

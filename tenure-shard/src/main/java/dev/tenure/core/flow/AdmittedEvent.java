@@ -23,6 +23,9 @@ public interface AdmittedEvent {
   /** Returns whether the event only waits for the replication of its decision. */
   boolean isDecided();
 
+  /** Returns the shard for whose {@link SendWindow} the event waits, or -1. */
+  int findDeferringShard();
+
   /** Refuses the event, unless it is decided or has ended. */
   void refuseEvent(Refusal refusal);
 }

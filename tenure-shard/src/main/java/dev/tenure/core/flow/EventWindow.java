@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The events that an {@link AdmissionQueue} has started. Event loop only.
  *
+ * <p>Its capacity follows the time that events queue, for the loop or for access, and not the time
+ * that they spend in the network or in replication.
+ *
  * <p>An event that waits for access, here or after a hand-down, keeps its slot, since its
  * replacement might only wait too. It leaves the window, and runs on, only if it would keep
- * unrelated events from starting.
+ * unrelated events from starting. One that waits for a silent or a slow shard is <em>parked</em>:
+ * it leaves, and counts only against memory and the bound on queued events.
  */
 final class EventWindow {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
@@ -28,11 +32,19 @@ final class EventWindow {
   /** Beyond this part, events are queued. The rest is for those that have yet to plan. */
   private static final int MAX_STARTING_PERCENTAGE = 75;
 
+  /** The bound on the capacity, and on the events that run and are not parked. */
+  private static final int MAX_ACTIVE_EVENTS =
+      LIMITS.maxEvictedEvents() + 2 * LIMITS.idleWindowEvents();
+
+  /** More events add little throughput once one in this many waits. */
+  private static final int EVENTS_PER_WAITER = 5;
+
   /** One started event. */
   static final class Slot {
     private final long sequence;
     private final long startedNs;
     private boolean isRunning = true;
+    private boolean isParked;
     private @Nullable AdmittedEvent event;
     private @Nullable Stall handedTo;
 
@@ -57,7 +69,7 @@ final class EventWindow {
   private final FlowHost host;
   private final boolean isForHandDowns;
   private final Set<Slot> slots = new LinkedHashSet<>();
-  private int capacity = LIMITS.maxWindowEvents();
+  private int capacity = LIMITS.idleWindowEvents();
 
   /** The moving average of the time for which events that finished in the window were in it. */
   private long meanDurationNs;
@@ -65,14 +77,18 @@ final class EventWindow {
   /** Includes the events that still run here and have left the window. */
   private int runningCount;
 
+  private int parkedCount;
   private long startedCount;
 
   /** The events that have finished since the capacity last changed. */
   private long finishedCount;
 
+  private long thrashingUntilNs = Long.MIN_VALUE;
+  private long saturatedUntilNs = Long.MIN_VALUE;
+
   /**
-   * If it {@code isForHandDowns}, the senders' windows have already admitted its events, so waits
-   * neither shrink it nor free its slots.
+   * If it {@code isForHandDowns}, the senders' windows have already admitted its events, so neither
+   * waits nor a busy loop shrink it, and waits do not free its slots.
    */
   EventWindow(FlowHost host, boolean isForHandDowns) {
     this.host = host;
@@ -81,13 +97,14 @@ final class EventWindow {
 
   boolean hasRoom() {
     return slots.size() < capacity
-        && runningCount < LIMITS.maxEvictedEvents() + 2 * LIMITS.maxWindowEvents()
+        && runningCount - parkedCount < MAX_ACTIVE_EVENTS
         && (runningCount == 0 || !host.getEventAccount().isUsageAbove(MAX_STARTING_PERCENTAGE))
         && !host.getTicker().isTickLate();
   }
 
-  boolean isShrunk() {
-    return capacity < LIMITS.maxWindowEvents();
+  /** Returns whether thrashing or a saturated loop has lately shrunk the window. */
+  boolean isCongested(long nowNs) {
+    return nowNs < Math.max(thrashingUntilNs, saturatedUntilNs);
   }
 
   Slot addSlot(long nowNs) {
@@ -99,16 +116,16 @@ final class EventWindow {
   }
 
   /**
-   * A read that has finished its work when it has just started leaves the window at once. It would
-   * otherwise limit a shard's reads to one window for each replication round.
+   * A read or a handed-down event that has finished its work when it has just started leaves the
+   * window at once. Its slot would limit such events to one window for each replication round.
    */
   void setEvent(Slot slot, AdmittedEvent started) {
     if (!slot.isRunning) {
       return;
     }
     slot.event = started;
-    if (started.awaitsOnlyConfirmation()
-        && runningCount - slots.size() < LIMITS.maxEvictedEvents() / 2) {
+    if ((started.awaitsOnlyConfirmation() || (isForHandDowns && started.isDecided()))
+        && countEvictedEvents() < LIMITS.maxEvictedEvents() / 2) {
       slots.remove(slot);
     }
   }
@@ -126,24 +143,36 @@ final class EventWindow {
     }
   }
 
-  /** Shrinks the window while more events would lower its throughput, and otherwise restores it. */
-  void updateCapacity(long nowNs) {
-    int shrunkCapacity = Math.min(capacity, slots.size()) * 7 / 8;
-    if (isThrashing(nowNs)) {
-      capacity = Math.max(shrunkCapacity, LIMITS.minWindowEvents());
-    } else if (host.getTicker().isLoopSaturated()) {
-      capacity = Math.max(shrunkCapacity, Math.min(capacity, LIMITS.minSaturatedEvents()));
-    } else if (host.getTicker().isLoopBusy()) {
+  /**
+   * Shrinks the window while more events would lower its throughput, and otherwise lets it grow:
+   * beyond its idle capacity only if it {@code isLimiting}.
+   */
+  void updateCapacity(long nowNs, boolean isLimiting) {
+    Ticker ticker = host.getTicker();
+    if (!isForHandDowns && isThrashing(nowNs)) {
+      shrinkCapacity(LIMITS.minWindowEvents());
+      thrashingUntilNs = nowNs + Ticker.RECENT_NS;
+    } else if (!isForHandDowns && ticker.getQueueDelayNs() > LIMITS.targetDelayNs()) {
+      shrinkCapacity(LIMITS.minSaturatedEvents());
+      saturatedUntilNs = nowNs + Ticker.RECENT_NS;
+    } else if (ticker.isLoopBusy() && capacity > LIMITS.idleWindowEvents()) {
+      shrinkCapacity(LIMITS.idleWindowEvents());
+    } else if (ticker.isLoopBusy() && !isForHandDowns) {
       // The events that run already use the loop, so it takes one more for each window of them.
+      // Other shards hold their prepares back first, or those would starve this shard's requests.
       capacity =
           Math.clamp(slots.size(), Math.min(capacity, LIMITS.minSaturatedEvents()), capacity);
-      if (finishedCount < capacity) {
+      boolean hasPriority =
+          ticker.getQueueDelayNs() <= 2 * LIMITS.targetQueueDelayNs() && nowNs >= thrashingUntilNs;
+      long addedCount =
+          Math.min(finishedCount, capacity) / (hasPriority ? LIMITS.minWindowEvents() : capacity);
+      if (addedCount == 0) {
         return;
       }
-      capacity = Math.min(capacity + 1, LIMITS.maxWindowEvents());
+      capacity = (int) Math.min(capacity + addedCount, LIMITS.idleWindowEvents());
     } else if (finishedCount >= LIMITS.minWindowEvents()) {
       // Growth follows the events that finish, so it is slow where the feedback is slow.
-      capacity = Math.min(capacity + 1 + capacity / 32, LIMITS.maxWindowEvents());
+      capacity = Math.min(computeGrownCapacity(nowNs, isLimiting), MAX_ACTIVE_EVENTS);
     } else {
       return;
     }
@@ -158,17 +187,22 @@ final class EventWindow {
     Map<ContextKey, Integer> waiterCounts = new HashMap<>();
     for (Slot slot : new ArrayList<>(slots)) {
       AdmittedEvent event = slot.event;
+      int deferringShard = event == null ? -1 : event.findDeferringShard();
       Stall stall = event == null ? slot.handedTo : event.findStall();
       ContextKey awaited = findAwaitedContext(slot);
       boolean isBlocking;
-      if (stall == null) {
+      if (deferringShard >= 0 && canParkDeferredEvent(deferringShard)) {
+        stall = Stall.ofSilentShard(deferringShard);
+        isBlocking = true;
+      } else if (stall == null) {
         // On a busy loop, a replacement adds load unless the event has done its work.
         isBlocking =
             nowNs - slot.startedNs > timeoutNs
                 && (!host.getTicker().wasLatelyBusy() || (event != null && event.isDecided()));
-      } else if (stall.isShardSilent() || awaited == null) {
-        // Healthy shards seem silent too while this loop is busy.
-        isBlocking = !host.getTicker().wasLatelyBusy();
+      } else if (stall.isShardSilent()) {
+        isBlocking = host.hasShardFailed(stall.shard());
+      } else if (awaited == null) {
+        isBlocking = event == null || !host.getTicker().wasLatelyBusy();
       } else {
         isBlocking =
             !isForHandDowns
@@ -176,16 +210,70 @@ final class EventWindow {
       }
       if (isBlocking || nowNs - slot.startedNs > LIMITS.maxSlotNs()) {
         slots.remove(slot);
-        if (event != null
-            && stall != null
-            && (runningCount - slots.size() > LIMITS.maxEvictedEvents()
-                || host.getEventAccount().isUsageAbove(MAX_STALLED_PERCENTAGE))) {
-          host.getEnvironment().counters().increment("admission.stall_refusals");
-          event.refuseEvent(host.createStallRefusal(stall));
+        if (event != null && stall != null) {
+          boundStalledEvents(slot, event, stall);
         }
       }
     }
     return slots.size() < initialSize;
+  }
+
+  /** A loop that is overloaded itself has no time to plan events that would only wait. */
+  private boolean canParkDeferredEvent(int shard) {
+    return host.isShardBacklogged(shard)
+        && !host.getTicker().wasLatelyQueueing()
+        && !isMemoryScarce();
+  }
+
+  private void shrinkCapacity(int minCapacity) {
+    capacity = Math.max(Math.min(capacity, slots.size()) * 7 / 8, Math.min(capacity, minCapacity));
+  }
+
+  private int computeGrownCapacity(long nowNs, boolean isLimiting) {
+    int step = 1 + capacity / 32;
+    if (!isLimiting || areEventsQueueing()) {
+      // An unused capacity says nothing about the next burst, so it returns to the idle one.
+      int usedCapacity = Math.clamp(2L * slots.size(), capacity - step, capacity);
+      return Math.min(capacity + step, Math.max(LIMITS.idleWindowEvents(), usedCapacity));
+    }
+    if (isCongested(nowNs) || host.getTicker().wasLatelyQueueing()) {
+      return capacity + (capacity < LIMITS.idleWindowEvents() ? step : 1);
+    }
+    return capacity + (int) Math.min(finishedCount, capacity) / 2;
+  }
+
+  /** Returns whether so many events wait for access or a send window that more would wait too. */
+  private boolean areEventsQueueing() {
+    int waiterCount = 0;
+    for (Slot slot : slots) {
+      AdmittedEvent event = slot.event;
+      if (event != null
+          && (event.findDeferringShard() >= 0 || event.findAwaitedContext() != null)) {
+        waiterCount++;
+      }
+    }
+    return waiterCount * EVENTS_PER_WAITER > slots.size();
+  }
+
+  /** Counts {@code event}, which has left the window, and refuses it if too many have. */
+  private void boundStalledEvents(Slot slot, AdmittedEvent event, Stall stall) {
+    slot.isParked = stall.isShardSilent();
+    boolean isExcess =
+        slot.isParked
+            ? ++parkedCount > LIMITS.maxQueuedEvents()
+            : countEvictedEvents() > LIMITS.maxEvictedEvents();
+    if (isExcess || isMemoryScarce()) {
+      host.getEnvironment().counters().increment("admission.stall_refusals");
+      event.refuseEvent(host.createStallRefusal(stall));
+    }
+  }
+
+  private int countEvictedEvents() {
+    return runningCount - parkedCount - slots.size();
+  }
+
+  private boolean isMemoryScarce() {
+    return host.getEventAccount().isUsageAbove(MAX_STALLED_PERCENTAGE);
   }
 
   /**
@@ -193,9 +281,6 @@ final class EventWindow {
    * for each other. Short waits, and queues at a few hot contexts, are no reason to run fewer.
    */
   private boolean isThrashing(long nowNs) {
-    if (isForHandDowns) {
-      return false;
-    }
     Set<ContextKey> contexts = new HashSet<>();
     int youngCount = slots.size();
     long lastLateSequence = 0;
@@ -212,8 +297,10 @@ final class EventWindow {
     }
     // Waits for a failed holder accumulate too, but the other events then still finish.
     long finishedYoungCount = startedCount - lastLateSequence - youngCount;
+    boolean isShrunk = capacity < LIMITS.idleWindowEvents();
     return contexts.size()
-        > Math.max(Math.sqrt(capacity), isShrunk() ? 0 : (double) finishedYoungCount);
+            > Math.max(Math.sqrt(capacity), (double) slots.size() / EVENTS_PER_WAITER)
+        && (isShrunk || contexts.size() > finishedYoungCount);
   }
 
   /** This shard cannot see the waits of a handed-down event, so it assumes that it waits. */
@@ -222,8 +309,7 @@ final class EventWindow {
       return slot.event.findAwaitedContext();
     }
     Stall handedTo = slot.handedTo;
-    return handedTo == null
-            || (host.isShardSilent(handedTo.shard()) && !host.getTicker().wasLatelyBusy())
+    return handedTo == null || host.hasShardFailed(handedTo.shard())
         ? null
         : handedTo.awaitedContext();
   }
@@ -233,6 +319,7 @@ final class EventWindow {
       slot.isRunning = false;
       slot.event = null;
       runningCount--;
+      parkedCount -= slot.isParked ? 1 : 0;
       host.getEventAccount().addBytes(-EVENT_BYTES);
     }
   }

@@ -24,7 +24,11 @@ public interface FlowHost {
   /** Returns the account of the share that the running events of all shards draw on. */
   MemoryAccount getEventAccount();
 
-  boolean isShardSilent(int shard);
+  /** Returns whether {@code shard} is silent, and a busy loop here or there does not explain it. */
+  boolean hasShardFailed(int shard);
+
+  /** See {@link SendWindow#isBacklogged}. */
+  boolean isShardBacklogged(int shard);
 
   /** Returns the refusal of an event with {@code stall} because too many events are stalled. */
   Refusal createStallRefusal(Stall stall);

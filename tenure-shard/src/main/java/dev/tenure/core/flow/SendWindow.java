@@ -4,20 +4,19 @@ import dev.tenure.core.environment.Scheduler;
 import dev.tenure.core.refusal.Refusal;
 
 /**
- * Bounds the prepares and hand-downs that one node has sent to one shard and that the shard has not
- * answered. Event loop only.
+ * Bounds the time that one node's prepares or hand-downs queue at one shard, by limiting how many
+ * are unanswered. Event loop only.
  *
- * <p>Without it, a shard that falls behind receives every coordinator's whole backlog, misses its
- * heartbeats, and spends its time on events that have expired. With it, events wait at their
- * coordinators, holding no access, and overload is refused there.
+ * <p>The shard reports its queueing delay in every message. The limit grows while that is below the
+ * target and shrinks while it is above, so the latency of the network and of replication does not
+ * limit the rate. Excess events wait at their coordinators, holding no access, and overload is
+ * refused there.
  */
 public final class SendWindow {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
 
-  private static final int THROTTLE_DIVISOR = 2;
-
-  /** Longer than one move on an overloaded shard. */
-  private static final long THROTTLE_DURATION_NS = 300_000_000;
+  /** The largest part by which the limit grows or shrinks in one round trip. */
+  private static final double GAIN = 0.5;
 
   /** An event that waits for room in the window. */
   public interface Waiter {
@@ -26,35 +25,39 @@ public final class SendWindow {
   }
 
   private final Scheduler scheduler;
-  private int capacity;
-  private final Backlog<Waiter> backlog;
+  private final Backlog<Waiter> backlog = new Backlog<>();
+  private int minLimit;
+  private int idleLimit;
+  private double limit;
+  private long receiverDelayNs = QueueDelays.UNKNOWN_NS;
   private int unansweredCount;
   private long lastSentNs;
-
-  /** When the latest message was sent to the idle window, or sent and since answered. */
-  private long responsiveNs;
-
-  private long throttledUntilNs = Long.MIN_VALUE;
   private boolean isResumeScheduled;
 
   public SendWindow(Scheduler scheduler, int shardCount) {
     this.scheduler = scheduler;
-    this.backlog = new Backlog<>(scheduler::getCompilationTimeNs);
     setShardCount(shardCount);
+    this.limit = idleLimit;
   }
 
-  /** Divides a shard's bound among the senders of a cluster with {@code shardCount}. */
+  /** Divides a shard's bounds among the senders of a cluster with {@code shardCount}. */
   public void setShardCount(int shardCount) {
-    capacity = Math.ceilDiv(2 * LIMITS.maxUnansweredMessages(), shardCount);
+    minLimit = Math.ceilDiv(2 * LIMITS.minUnansweredMessages(), shardCount);
+    idleLimit = Math.ceilDiv(2 * LIMITS.idleUnansweredMessages(), shardCount);
+  }
+
+  /** Records the queueing delay that the shard has reported, or {@link QueueDelays#UNKNOWN_NS}. */
+  public void setReceiverDelay(long delayNs) {
+    receiverDelayNs = delayNs;
   }
 
   /**
    * A full window still admits a message now and then, whose answer shows that others were lost.
    */
   public boolean isFull() {
-    long nowNs = scheduler.getNowNs();
     return isResumeScheduled
-        || (unansweredCount >= getLimit(nowNs) && nowNs - lastSentNs < LIMITS.slowEventNs());
+        || (unansweredCount >= (int) limit
+            && scheduler.getNowNs() - lastSentNs < LIMITS.slowEventNs());
   }
 
   /**
@@ -62,7 +65,7 @@ public final class SendWindow {
    * long. Messages that wait at their receiver then never fill the window.
    */
   public boolean needsAcknowledgment() {
-    return 2 * unansweredCount >= capacity;
+    return 2 * unansweredCount >= limit;
   }
 
   /**
@@ -72,32 +75,43 @@ public final class SendWindow {
     return backlog.tryAdd(waiter, scheduler.getNowNs());
   }
 
+  /** Returns whether events wait for room for longer than the target delay. */
+  public boolean isBacklogged() {
+    return backlog.getWaitNs(scheduler.getNowNs()) > LIMITS.targetDelayNs();
+  }
+
   /** Returns {@code refusal} with the time that the deferred events need to leave. */
   public Refusal addRetryAfter(Refusal refusal) {
     return backlog.addRetryAfter(refusal, scheduler.getNowNs());
   }
 
-  /**
-   * Shrinks the window for a while if events wait for it, because the shard is moving contexts
-   * away. Each step of a move waits there behind all unanswered messages.
-   */
-  public void recordSpreading() {
-    backlog.recordSpreading(scheduler.getNowNs());
-    if (!backlog.isEmpty()) {
-      throttledUntilNs = scheduler.getNowNs() + THROTTLE_DURATION_NS;
-    }
-  }
-
   public void addMessage() {
     lastSentNs = scheduler.getNowNs();
-    if (unansweredCount++ == 0) {
-      responsiveNs = lastSentNs;
+    unansweredCount++;
+  }
+
+  /** Adjusts the limit for the answer to a message of {@code sentNs}, before it is removed. */
+  public void recordAnswer(long sentNs) {
+    long roundTripNs = scheduler.getNowNs() - sentNs;
+    // The round trip bounds the delay of a shard that reports none. One that is close to the resend
+    // interval shows a queue that the shard cannot see, such as that of a saturated link.
+    long delayNs =
+        receiverDelayNs == QueueDelays.UNKNOWN_NS
+            ? roundTripNs
+            : Math.max(receiverDelayNs, roundTripNs - LIMITS.maxOverloadWaitNs());
+    double slack = Math.max(-1, 1 - (double) delayNs / LIMITS.targetQueueDelayNs());
+    boolean isInUse = !backlog.isEmpty() || 2 * unansweredCount >= limit;
+    if (slack < 0) {
+      limit = Math.max(minLimit, Math.min(limit, 2 * unansweredCount) + GAIN * slack);
+    } else if (isInUse || limit < idleLimit) {
+      limit += GAIN * slack;
+    } else {
+      limit = Math.max(idleLimit, limit - GAIN / 16);
     }
   }
 
   /** Reports, once for each added message, that it was answered or given up. */
-  public void removeMessage(long sentNs) {
-    responsiveNs = Math.max(responsiveNs, sentNs);
+  public void removeMessage() {
     if (--unansweredCount < 0) {
       throw new IllegalStateException("unansweredCount is " + unansweredCount);
     }
@@ -105,14 +119,6 @@ public final class SendWindow {
       isResumeScheduled = true;
       scheduler.runBeforeFlush(this::resumeDeferred);
     }
-  }
-
-  private int getLimit(long nowNs) {
-    if (nowNs < throttledUntilNs) {
-      return Math.ceilDiv(capacity, THROTTLE_DIVISOR);
-    }
-    boolean isResponsive = nowNs - responsiveNs < LIMITS.targetDelayNs() / 2;
-    return capacity * (isResponsive ? LIMITS.burstFactor() : 1);
   }
 
   private void resumeDeferred() {

@@ -10,6 +10,9 @@ import java.util.function.LongPredicate;
 public final class Ticker {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
 
+  /** For how long a loop counts as lately busy, queueing or saturated. */
+  static final long RECENT_NS = 1_000_000_000;
+
   private final Scheduler scheduler;
   private final LongPredicate onTick;
   private boolean isScheduled;
@@ -19,6 +22,9 @@ public final class Ticker {
   /** The moving average of the part of a tick's lateness that the loop's own work explains. */
   private long meanWorkDelayNs;
 
+  private long lastWorkDelayNs;
+  private long queueDelayNs;
+  private long queueingUntilNs = Long.MIN_VALUE;
   private int busyPercent;
   private long busyUntilNs = Long.MIN_VALUE;
   private int lateTickCount;
@@ -39,11 +45,17 @@ public final class Ticker {
     }
   }
 
-  /**
-   * Returns whether the loop is late now, or was saturated within the time that a queue may grow.
-   */
+  /** Returns whether the loop is late now, or was saturated within the last second. */
   public boolean wasLatelySaturated() {
     return scheduler.getNowNs() < saturatedUntilNs || isTickLate();
+  }
+
+  /**
+   * Returns the standing delay of the loop's input: the lateness that its own work has caused in
+   * both of the last two ticks. A stall or a single burst causes none.
+   */
+  public long getQueueDelayNs() {
+    return queueDelayNs;
   }
 
   /** Returns the loop's CPU time during the last few ticks, in percent of one core. */
@@ -51,9 +63,14 @@ public final class Ticker {
     return busyPercent;
   }
 
-  /** Returns whether the loop was busy or saturated within the time that a queue may grow. */
-  boolean wasLatelyBusy() {
+  /** Returns whether the loop was busy or saturated within the last second. */
+  public boolean wasLatelyBusy() {
     return scheduler.getNowNs() < busyUntilNs;
+  }
+
+  /** Returns whether {@link #getQueueDelayNs} has exceeded its target within the last second. */
+  boolean wasLatelyQueueing() {
+    return scheduler.getNowNs() < queueingUntilNs;
   }
 
   /** Returns whether the loop's iterations last longer than the interval between ticks. */
@@ -62,7 +79,7 @@ public final class Ticker {
   }
 
   /** Returns whether the last two ticks were late, which one collection or pause does not cause. */
-  boolean isLoopSaturated() {
+  private boolean isLoopSaturated() {
     return lateTickCount > 1;
   }
 
@@ -78,12 +95,17 @@ public final class Ticker {
         (3 * busyPercent + (int) (100 * cpuNs / (LIMITS.tickIntervalNs() + latenessNs))) / 4;
     long workDelayNs = Math.min(latenessNs, cpuNs);
     meanWorkDelayNs += (workDelayNs - meanWorkDelayNs) / 2;
+    queueDelayNs = Math.min(workDelayNs, lastWorkDelayNs);
+    lastWorkDelayNs = workDelayNs;
+    if (queueDelayNs > LIMITS.targetQueueDelayNs()) {
+      queueingUntilNs = scheduler.getNowNs() + RECENT_NS;
+    }
     lateTickCount = isTickLate() ? lateTickCount + 1 : 0;
     if (isLoopSaturated()) {
-      saturatedUntilNs = scheduler.getNowNs() + LIMITS.overloadDelayNs();
+      saturatedUntilNs = scheduler.getNowNs() + RECENT_NS;
     }
     if (isLoopBusy() || isLoopSaturated()) {
-      busyUntilNs = scheduler.getNowNs() + LIMITS.overloadDelayNs();
+      busyUntilNs = scheduler.getNowNs() + RECENT_NS;
     }
     isScheduled = false;
     if (onTick.test(scheduler.getNowNs())) {

@@ -292,6 +292,7 @@ public final class ShardHost {
       memory.getShardStorage(toShard).recordLevel(report.level());
       return;
     }
+    links.recordQueueDelays(fromShard, envelope.delays());
     if (sender.equals(router.getLeader(fromShard))) {
       links.recordContact(fromShard);
     } else {

@@ -166,6 +166,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     leader.getAccessTable().reviewWaiters();
     admission.reviewQueue();
     boolean isPending = handedEvents.reviewQueues();
+    leader.updateQueueDelays(handedEvents.getWaitNs());
     if (nowNs - lastTimeoutCheckNs < TIMEOUT_CHECK_INTERVAL_NS) {
       return true;
     }
@@ -229,7 +230,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       case Awaited awaited -> coordinator.handleAwaited(fromShard, awaited.attempt());
       case HandDown handDown -> handedEvents.handleHandDown(sender, fromShard, handDown);
       case Contended contended -> events.handleContended(contended);
-      case Moved moved -> handleMoved(fromShard, moved);
+      case Moved moved -> events.handleMoved(moved);
       case Gather gather -> events.getRelocation().handleGather(fromShard, gather);
       case ShareReport report -> events.getShares().handleReport(report);
       case HandBack handBack -> admission.handleHandBack(handBack);
@@ -240,15 +241,6 @@ public final class ShardLeader implements LeaderTerm.Hooks {
       }
       case NotLeader _, StorageReport _ ->
           throw new IllegalArgumentException(message + " is for the host, not for a shard");
-    }
-  }
-
-  private void handleMoved(int fromShard, Moved notice) {
-    events.handleMoved(notice);
-    // Only a gathering names contended contexts.
-    if (notice.contended().isEmpty()) {
-      leader.getLinks().getSendWindow(fromShard).recordSpreading();
-      admission.recordSpreading();
     }
   }
 

@@ -8,19 +8,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BacklogTest {
-  private long compilationNs;
-  private final Backlog<Long> backlog = new Backlog<>(() -> compilationNs);
-  private boolean isCompiling;
+  private final Backlog<Long> backlog = new Backlog<>();
   private long nowMs;
   private long firstRefusalMs = -1;
   private long lastServedWaitMs;
 
-  @Test
-  void threefoldOverloadIsRefusedAfterOneSecondAndThenWaitsBriefly() {
-    runQueue(3_000, 3, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5, 20})
+  void overloadIsRefusedWithinTwoSecondsAndThenWaitsBriefly(int factor) {
+    runQueue(4_000, factor, 1);
 
-    assertThat(firstRefusalMs).isBetween(1_000L, 1_010L);
-    assertThat(lastServedWaitMs).isLessThan(200);
+    assertThat(firstRefusalMs).isBetween(1_600L, 1_750L);
+    assertThat(lastServedWaitMs).isLessThanOrEqualTo(400);
   }
 
   @Test
@@ -39,15 +38,25 @@ class BacklogTest {
     assertThat(firstRefusalMs).isNegative();
   }
 
+  /** A client that holds its excess requests hides the growth. */
   @Test
-  void overloadOfAConsumerWithLongIterationsIsRefusedAfterOneSecond() {
-    for (int iteration = 0; iteration < 20; iteration++) {
-      runQueue(99, 3, 0);
-      backlog.recordBusyConsumer(TimeUnit.MILLISECONDS.toNanos(nowMs));
-      runQueue(1, 3, 100);
+  void standingQueueOfOneSecondIsRefused() {
+    runQueue(1, 10_000, 0);
+    runQueue(3_000, 10, 10);
+
+    assertThat(firstRefusalMs).isBetween(1_600L, 1_700L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400})
+  void overloadOfAConsumerWithLongIterationsIsRefusedWithinTwoSeconds(int iterationMs) {
+    while (nowMs < 3_000) {
+      runQueue(iterationMs - 1, 3, 0);
+      backlog.recordCongestion(TimeUnit.MILLISECONDS.toNanos(nowMs));
+      runQueue(1, 3, iterationMs);
     }
 
-    assertThat(firstRefusalMs).isBetween(1_000L, 1_100L);
+    assertThat(firstRefusalMs).isBetween(1_600L, 2_000L);
   }
 
   @Test
@@ -55,54 +64,40 @@ class BacklogTest {
     runQueue(1_200, 8, 6);
     runQueue(2_000, 8, 10);
 
-    assertThat(firstRefusalMs).isNegative();
-    assertThat(backlog.isEmpty()).isTrue();
+    assertDrainedWithoutRefusal();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void burstOfOneAndAHalfSecondsIsRefusedOnlyIfTheCodeIsCompiled(boolean isCompiled) {
-    isCompiling = !isCompiled;
+  @Test
+  void burstOfOneAndAHalfSecondsIsNotRefused() {
     runQueue(500, 16, 3);
     runQueue(1_000, 7, 6);
     runQueue(2_000, 2, 8);
 
-    assertThat(firstRefusalMs >= 0).isEqualTo(isCompiled);
-    assertThat(backlog.isEmpty()).isTrue();
+    assertDrainedWithoutRefusal();
   }
 
   @Test
-  void fivefoldOverloadIsRefusedAfterOneSecondDuringCompilation() {
-    isCompiling = true;
-    runQueue(2_000, 5, 1);
+  void stallOfOneSecondAtFourFifthsOfTheCapacityIsNotRefused() {
+    runQueue(1_000, 8, 0);
+    runQueue(4_100, 8, 10);
 
-    assertThat(firstRefusalMs).isBetween(1_000L, 1_010L);
+    assertDrainedWithoutRefusal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_200, 2_800})
+  void backlogOfAFailoverIsNotRefused(int outageMs) {
+    runQueue(outageMs, 5, 0);
+    runQueue(3_000, 5, 10);
+
+    assertDrainedWithoutRefusal();
   }
 
   @Test
-  void twofoldOverloadIsRefusedAfterThreeSecondsDuringCompilation() {
-    isCompiling = true;
-    runQueue(4_000, 2, 1);
+  void outageIsRefusedAfterThreeSeconds() {
+    runQueue(4_000, 5, 0);
 
-    assertThat(firstRefusalMs).isBetween(2_990L, 3_010L);
-  }
-
-  @Test
-  void backlogOfAFailoverIsNotRefused() {
-    runQueue(1_200, 5, 0);
-    runQueue(1_500, 5, 10);
-
-    assertThat(firstRefusalMs).isNegative();
-    assertThat(backlog.isEmpty()).isTrue();
-  }
-
-  @Test
-  void backlogGrowsUntilOneSecondAfterASpreading() {
-    runQueue(600, 10, 3);
-    backlog.recordSpreading(TimeUnit.MILLISECONDS.toNanos(nowMs));
-    runQueue(1_500, 10, 3);
-
-    assertThat(firstRefusalMs).isBetween(1_600L, 1_610L);
+    assertThat(firstRefusalMs).isBetween(3_000L, 3_010L);
   }
 
   @Test
@@ -113,18 +108,16 @@ class BacklogTest {
     }
     runQueue(1_400, 5, 10);
 
-    assertThat(firstRefusalMs).isNegative();
-    assertThat(backlog.isEmpty()).isTrue();
+    assertDrainedWithoutRefusal();
   }
 
   @Test
-  void overloadOfARunningConsumerThatIsAnsweredInBatchesIsRefusedAfterOneSecond() {
-    for (int tick = 0; tick < 150; tick++) {
-      backlog.recordTick(TimeUnit.MILLISECONDS.toNanos(nowMs));
+  void overloadOfAConsumerThatIsAnsweredInBatchesIsRefusedWithinTwoSeconds() {
+    for (int tick = 0; tick < 250; tick++) {
       runQueue(10, 5, tick % 10 == 0 ? 10 : 0);
     }
 
-    assertThat(firstRefusalMs).isBetween(1_000L, 1_100L);
+    assertThat(firstRefusalMs).isBetween(1_600L, 1_800L);
   }
 
   @Test
@@ -138,17 +131,21 @@ class BacklogTest {
   @Test
   void burstIsAcceptedAgainAfterOverloadHasEnded() {
     runQueue(2_000, 3, 1);
-    runQueue(1_000, 0, 1);
+    runQueue(1_500, 0, 1);
     firstRefusalMs = -1;
     runQueue(300, 3, 1);
 
     assertThat(firstRefusalMs).isNegative();
   }
 
+  private void assertDrainedWithoutRefusal() {
+    assertThat(firstRefusalMs).isNegative();
+    assertThat(backlog.isEmpty()).isTrue();
+  }
+
   private void runQueue(int durationMs, int arrivalsPerMs, int removalsPerMs) {
     for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
       long nowNs = TimeUnit.MILLISECONDS.toNanos(nowMs);
-      compilationNs += isCompiling ? 500_000 : 0;
       for (int count = 0; count < arrivalsPerMs; count++) {
         if (!backlog.tryAdd(nowMs, nowNs) && firstRefusalMs < 0) {
           firstRefusalMs = nowMs;

@@ -21,8 +21,14 @@ class EventWindowTest {
   private static final TestEvent RUNNING = new TestEvent(null, false);
   private static final TestEvent DECIDED = new TestEvent(null, true);
   private static final TestEvent SILENT = new TestEvent(Stall.ofSilentShard(1), false);
+  private static final TestEvent DEFERRED = new TestEvent(null, false, 1);
 
-  private record TestEvent(@Nullable Stall findStall, boolean isDecided) implements AdmittedEvent {
+  private record TestEvent(@Nullable Stall findStall, boolean isDecided, int deferringShard)
+      implements AdmittedEvent {
+    TestEvent(@Nullable Stall stall, boolean isDecided) {
+      this(stall, isDecided, -1);
+    }
+
     @Override
     public @Nullable ContextKey findAwaitedContext() {
       return findStall == null ? null : findStall.awaitedContext();
@@ -34,11 +40,18 @@ class EventWindowTest {
     }
 
     @Override
+    public int findDeferringShard() {
+      return deferringShard;
+    }
+
+    @Override
     public void refuseEvent(Refusal refusal) {
       throw new AssertionError("unexpected " + refusal);
     }
   }
 
+  private boolean isLeaderLost;
+  private boolean isLimiting;
   private long cpuNs;
   private final VirtualClock clock =
       new VirtualClock(0) {
@@ -57,7 +70,7 @@ class EventWindowTest {
 
     runTicks(10, 0, 0);
 
-    assertThat(measureCapacity()).isEqualTo(LIMITS.maxWindowEvents());
+    assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
   }
 
   @Test
@@ -66,7 +79,7 @@ class EventWindowTest {
 
     runTicks(3, 0, 0);
 
-    assertThat(measureCapacity()).isEqualTo(LIMITS.maxWindowEvents());
+    assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
   }
 
   @Test
@@ -80,7 +93,7 @@ class EventWindowTest {
       measureCapacity();
     }
 
-    assertThat(measureCapacity()).isEqualTo(LIMITS.maxWindowEvents());
+    assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
   }
 
   @Test
@@ -93,19 +106,31 @@ class EventWindowTest {
 
     runTicks(2, 0, 0);
 
-    assertThat(measureCapacity()).isEqualTo(LIMITS.maxWindowEvents());
+    assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
   }
 
   @Test
   void busyLoopKeepsTheEventsThatItRunsAndAddsOneForEachWindowOfThem() {
     startEvents(30, _ -> RUNNING);
-    runTicks(5, 20, 35);
+    runTicks(5, 30, 45);
     assertThat(measureCapacity()).isEqualTo(30);
 
     startEvents(30, _ -> RUNNING);
-    runTicks(1, 20, 35);
+    runTicks(1, 30, 45);
 
     assertThat(measureCapacity()).isEqualTo(31);
+  }
+
+  @Test
+  void loopAtTheDelayThatSendersMaintainAddsOneEventForEveryFour() {
+    startEvents(32, _ -> RUNNING);
+    runTicks(5, 12, 27);
+    assertThat(measureCapacity()).isEqualTo(32);
+
+    startEvents(32, _ -> RUNNING);
+    runTicks(1, 12, 27);
+
+    assertThat(measureCapacity()).isEqualTo(40);
   }
 
   @Test
@@ -114,18 +139,76 @@ class EventWindowTest {
 
     runTicks(10, 20, 1);
 
-    assertThat(measureCapacity()).isEqualTo(LIMITS.maxWindowEvents());
+    assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
   }
 
   @Test
-  void onePauseDoesNotShrinkItButRepeatedOnesDo() {
+  void repeatedPausesOfAnIdleLoopDoNotShrinkIt() {
     startEvents(128, _ -> RUNNING);
-    runTicks(1, 300, 0);
-    assertThat(window.isShrunk()).isFalse();
 
     runTicks(20, 60, 0);
 
+    assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
+  }
+
+  @Test
+  void oneLongIterationDoesNotShrinkItButRepeatedOnesDo() {
+    startEvents(128, _ -> RUNNING);
+    runTicks(1, 300, 315);
+    assertThat(window.isCongested(clock.getNowNs())).isFalse();
+
+    runTicks(20, 60, 75);
+
     assertThat(measureCapacity()).isEqualTo(LIMITS.minSaturatedEvents());
+  }
+
+  @Test
+  void growsWhileItLimitsEventsThatQueueNowhereAndReturnsOnceUnused() {
+    isLimiting = true;
+    for (int round = 0; round < 4; round++) {
+      measureCapacity();
+      runTicks(1, 0, 0);
+    }
+    assertThat(measureCapacity()).isGreaterThan(4 * LIMITS.idleWindowEvents());
+
+    isLimiting = false;
+    for (int round = 0; round < 60; round++) {
+      measureCapacity();
+      runTicks(1, 0, 0);
+    }
+
+    assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
+  }
+
+  @Test
+  void doesNotGrowWhileItsEventsWaitForAccessOrASendWindow() {
+    isLimiting = true;
+    for (TestEvent waiter : List.of(createWaiter(0), DEFERRED)) {
+      measureCapacity();
+      startEvents(128, index -> index % 4 == 0 ? waiter : RUNNING);
+      runTicks(1, 0, 0);
+
+      assertThat(measureCapacity()).isEqualTo(LIMITS.idleWindowEvents());
+    }
+  }
+
+  @Test
+  void eventsOfAFailedShardLeaveTheWindowOfABusyLoop() {
+    isLeaderLost = true;
+    startEvents(128, index -> index < 28 ? SILENT : RUNNING);
+    runTicks(5, 20, 35);
+
+    assertThat(countEvictions()).isEqualTo(28);
+  }
+
+  @Test
+  void thousandsOfEventsOfASilentOrSlowShardLeaveRoomForOthers() {
+    for (int round = 0; round < 50; round++) {
+      assertThat(startEvents(128, index -> index % 2 == 0 ? SILENT : DEFERRED)).isEqualTo(128);
+      window.evictEvents(clock.getNowNs());
+    }
+
+    assertThat(startEvents(Integer.MAX_VALUE, _ -> RUNNING)).isEqualTo(128);
   }
 
   @Test
@@ -207,7 +290,7 @@ class EventWindowTest {
       cpuNs += TimeUnit.MILLISECONDS.toNanos(cpuMs);
       clock.pauseFor(TimeUnit.NANOSECONDS.toMillis(LIMITS.tickIntervalNs()) + latenessMs);
       clock.runFor(0);
-      window.updateCapacity(clock.getNowNs());
+      window.updateCapacity(clock.getNowNs(), isLimiting);
     }
   }
 
@@ -249,8 +332,13 @@ class EventWindowTest {
     public void addRequestBytes(long byteCount) {}
 
     @Override
-    public boolean isShardSilent(int shard) {
-      return false;
+    public boolean hasShardFailed(int shard) {
+      return isLeaderLost || !ticker.wasLatelyBusy();
+    }
+
+    @Override
+    public boolean isShardBacklogged(int shard) {
+      return true;
     }
 
     @Override

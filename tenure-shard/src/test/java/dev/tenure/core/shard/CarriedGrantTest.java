@@ -426,7 +426,7 @@ class CarriedGrantTest {
     ContextKey otherHot = cluster.createContext(ANCHOR, 1);
     markCounter(3, otherHot);
     Gate grants = cluster.holdMessages(2, ANCHOR, ShardMessage.Granted.class);
-    for (int index = 0; index < FlowLimits.DEFAULT.maxWindowEvents(); index++) {
+    for (int index = 0; index < FlowLimits.DEFAULT.idleWindowEvents(); index++) {
       cluster.submitEvent(
           3, run -> run.readField(otherHot, 0) + run.addBelowLimit(third, 0, 1_000));
     }

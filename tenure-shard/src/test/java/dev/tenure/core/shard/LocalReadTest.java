@@ -156,7 +156,7 @@ class LocalReadTest {
     List<Call> reads = Stream.generate(this::submitRead).limit(2_000).toList();
     cluster.clock.runFor(5);
 
-    assertLocalReadCount(limits.maxWindowEvents() + limits.maxEvictedEvents() / 2);
+    assertLocalReadCount(limits.idleWindowEvents() + limits.maxEvictedEvents() / 2);
     cluster.getLeaderNode(0).resumeReplication();
     reads.forEach(Call::awaitResult);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tenure.core.commit.ProtocolOptions;
 import dev.tenure.core.commit.ShardMessage;
+import dev.tenure.core.flow.FlowLimits;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -26,14 +27,14 @@ class OverloadTest {
   private final ContextKey first = cluster.createContext(1, 2);
   private final ContextKey second = cluster.createContext(2, 3);
 
-  /** With this many shards a send window holds 64 prepares, fewer than an admission window. */
+  /** With this many shards a send window holds 32 prepares, fewer than an admission window. */
   int getShardCount() {
     return 64;
   }
 
-  /** Returns the capacity for a shard that has lately answered. */
+  /** Returns the capacity of a window that has not been in use. */
   private int getSendWindowCapacity() {
-    return 4_096 / getShardCount();
+    return 2_048 / getShardCount();
   }
 
   @AfterEach
@@ -156,8 +157,10 @@ class OverloadTest {
   }
 
   @Test
-  void receiverRunsOneWindowOfHandedEvents() {
-    assertThat(countHandedRunsOfABurst()).isEqualTo(128);
+  void receiverBoundsTheHandedEventsThatWaitForReplication() {
+    FlowLimits limits = FlowLimits.DEFAULT;
+    assertThat(countHandedRunsOfABurst())
+        .isEqualTo(limits.idleWindowEvents() + limits.maxEvictedEvents() / 2);
   }
 
   @Test
@@ -185,8 +188,9 @@ class OverloadTest {
     Call probe = cluster.submitEvent(0, addTo(neighbor));
     cluster.clock.runFor(20);
 
+    // Each of the 128 that have started has added half a message to the send window.
     assertThat(countMessages(ShardMessage.HandDown.class))
-        .isBetween(128L, 128L + getSendWindowCapacity() + 2);
+        .isBetween(128L, 128L + 64 + getSendWindowCapacity() + 2);
     assertThat(probe.replies).extracting(Reply::status).containsExactly(Reply.Status.COMMITTED);
     decision.deliverMessages();
     assertThat(listRefusals(blocked)).isEmpty();
@@ -222,8 +226,8 @@ class OverloadTest {
 
   @Test
   void fewPreparesAreResentToAShardThatLags() {
-    cluster.submitEvent(0, addTo(first)).awaitResult();
     cluster.setLagMs(100);
+    cluster.submitEvent(0, addTo(first)).awaitResult();
     Gate loss = cluster.holdMessages(0, 1, ShardMessage.Prepare.class);
     List<Call> calls = submitEvents(10, 0, addTo(first));
     cluster.clock.runFor(1_000);

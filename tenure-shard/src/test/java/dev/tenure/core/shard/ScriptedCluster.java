@@ -15,6 +15,7 @@ import dev.tenure.core.environment.Environment;
 import dev.tenure.core.environment.Message;
 import dev.tenure.core.environment.VirtualClock;
 import dev.tenure.core.environment.Workers;
+import dev.tenure.core.flow.QueueDelays;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.request.Reply;
 import dev.tenure.core.request.Request;
@@ -341,7 +342,12 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
       calls.get(getCallIndex(reply.id())).replies.add(reply);
       return;
     }
-    byte[] encoded = message.encode();
+    byte[] encoded =
+        lagNs > 0 && message instanceof Envelope sent
+            ? new Envelope(
+                    sent.fromShard(), sent.toShard(), sent.message(), new QueueDelays(lagNs, lagNs))
+                .encode()
+            : message.encode();
     Runnable delivery =
         () ->
             clock.schedule(
@@ -376,12 +382,9 @@ final class ScriptedCluster implements ShardRouter, EventRunner, Workers {
   @Override
   public void suspectLeader(int shard) {}
 
-  @Override
-  public long getLagNs(int shard) {
-    return lagNs;
-  }
-
-  /** Makes every shard count as lagging by {@code lagMs}, without delaying a message. */
+  /**
+   * Makes every later message report a queueing delay of {@code lagMs}, without delaying a message.
+   */
   void setLagMs(int lagMs) {
     lagNs = lagMs * 1_000_000L;
   }

@@ -31,6 +31,7 @@ final class Endpoint implements Network {
   private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
   private final Map<Address, SendBuffer> buffers = new HashMap<>();
   private final Map<Address, FailureDetector> failureDetectors = new HashMap<>();
+  private long inputDelayNs;
 
   Endpoint(
       SimulatedNetwork network, SimulatedProcess process, Address address, RandomGenerator random) {
@@ -92,7 +93,9 @@ final class Endpoint implements Network {
    */
   void receivePacket(Packet packet) {
     recordSignOfLife(packet.sender());
+    long arrivalNs = process.getNowNs();
     process.execute(() -> {
+      inputDelayNs = process.getNowNs() - arrivalNs;
       LOG.trace("{}: {}", network.getSimulation(), packet);
       process.chargeForMessage();
       Handler handler = handlers.get(packet.channel());
@@ -102,7 +105,13 @@ final class Endpoint implements Network {
         // A real connection reuses its buffer, which corrupts what a handler has not copied.
         Arrays.fill(buffer, (byte) -1);
       }
+      inputDelayNs = 0;
     });
+  }
+
+  @Override
+  public long getInputDelayNs() {
+    return inputDelayNs;
   }
 
   SimulatedProcess getProcess() {

@@ -238,6 +238,23 @@ class CpuOverloadTest {
     assertBacklogDrains(warmUp, 1_500);
   }
 
+  @Test
+  void secondAtAQuarterOfTheSpeedDrainsWithoutRefusals() {
+    hotNode.setMessageCost(MESSAGE_COST.multipliedBy(4));
+    Phase warmUp = load.runPhase(NORMAL_RATE, 1_000);
+    hotNode.setMessageCost(MESSAGE_COST);
+    assertBacklogDrains(warmUp, 3_000);
+  }
+
+  @Test
+  void burstOfOneSecondDrainsWithoutRefusals() {
+    Phase burst = load.runPhase(2 * CAPACITY, 1_000);
+    Phase drain = load.runPhase(CAPACITY / 2, 2_000);
+    load.awaitOutcomes();
+
+    assertThat(List.of(burst, drain)).flatMap(phase -> phase.failureReasons).isEmpty();
+  }
+
   private void assertBacklogDrains(Phase spike, int drainMs) {
     Phase drain = load.runPhase(NORMAL_RATE, drainMs);
     Phase drained = load.runPhase(NORMAL_RATE, 500);

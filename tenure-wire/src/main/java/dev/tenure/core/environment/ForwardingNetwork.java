@@ -42,6 +42,11 @@ public abstract class ForwardingNetwork implements Network {
   }
 
   @Override
+  public long getInputDelayNs() {
+    return delegate.getInputDelayNs();
+  }
+
+  @Override
   public long getSilenceNs(Address node) {
     return delegate.getSilenceNs(node);
   }

@@ -62,6 +62,14 @@ public interface Network {
     return 0;
   }
 
+  /**
+   * Returns for how long the message that is being handled has waited in this process, as far as
+   * that is known.
+   */
+  default long getInputDelayNs() {
+    return 0;
+  }
+
   /** Like {@link #getSilenceNs}, for traffic that no third node relays. */
   default long getDirectSilenceNs(Address node) {
     return getSilenceNs(node);

@@ -27,11 +27,6 @@ public interface Scheduler {
     return 0;
   }
 
-  /** Returns the time that the process's compilers have worked, or 0 if that is not measured. */
-  default long getCompilationTimeNs() {
-    return 0;
-  }
-
   /** Runs {@code task} on the loop, after the current task. Thread-safe. */
   void execute(Runnable task);
 
