@@ -1,5 +1,8 @@
 # A shared context follows the owner that uses it most
 
+**Deleted since.** It never showed a gain in rate, and moved no context in real runs of `batch_jobs` and `cohort_bursts`, nor in a tester's runs under faults. It was one more controller beside gathering and spreading, and sampled every prepare and local read.
+An owner's events on a shared context now always need that context's shard, at about 45 µs each; `move context` can still place it. Contexts that it has moved return as before.
+
 ## Problem
 A shared context is placed by hash, so nearly every event of an owner that uses it needs two shards. With students beside one of their departments, a third of `opening` would need one shard.
 A load whose student ids were chosen to hash there had raised 40 nodes from 62,000 to 92,000 requests/s.

@@ -57,7 +57,7 @@ final class NodeOptions {
       description =
           "Protocol features to switch off: shared-admission, parallel-prepare, parallel-commit, one-phase-commit, own-units-last,"
               + " escrow, hand-down, standing-access, snapshot-reads, late-effects, carried-grants,"
-              + " gathering, spreading, affinity, shares.")
+              + " gathering, spreading, shares.")
   List<String> disabledFeatures = new ArrayList<>();
 
   @Option(

@@ -74,8 +74,6 @@ public record ProtocolOptions(
     GATHERING,
     /** Without it a saturated shard keeps its busy subtrees; see journal/load-spreading.md. */
     SPREADING,
-    /** Without it no context follows the shard that uses it; see journal/affinity.md. */
-    AFFINITY,
     /** Without it a saturated shard splits no counter; see journal/counter-shares.md. */
     SHARES;
 
@@ -112,8 +110,7 @@ public record ProtocolOptions(
 
   /** Returns these options without the features that move contexts. */
   public ProtocolOptions withoutRelocation() {
-    Set<Feature> features =
-        EnumSet.of(Feature.GATHERING, Feature.SPREADING, Feature.AFFINITY, Feature.SHARES);
+    Set<Feature> features = EnumSet.of(Feature.GATHERING, Feature.SPREADING, Feature.SHARES);
     features.addAll(disabledFeatures);
     return withDisabledFeatures(features);
   }
@@ -149,9 +146,7 @@ public record ProtocolOptions(
   }
 
   public boolean relocatesContexts() {
-    return isEnabled(Feature.GATHERING)
-        || isEnabled(Feature.SPREADING)
-        || isEnabled(Feature.AFFINITY);
+    return isEnabled(Feature.GATHERING) || isEnabled(Feature.SPREADING);
   }
 
   public boolean isEnabled(Feature feature) {

@@ -57,7 +57,6 @@ final class MoveQueue {
   enum Kind {
     GATHERED("relocation.gathered_contexts"),
     SPREAD("relocation.spread_contexts"),
-    ATTRACTED("relocation.attracted_contexts"),
     RETURNED("relocation.returned_contexts"),
 
     /** The only kind that has no way back. */
@@ -187,7 +186,7 @@ final class MoveQueue {
     return switch (kind) {
       case GATHERED -> MAX_RUNNING_GATHERINGS;
       case SPREAD -> MAX_RUNNING_SPREADS;
-      case ATTRACTED, RETURNED, SPLIT -> 1;
+      case RETURNED, SPLIT -> 1;
     };
   }
 

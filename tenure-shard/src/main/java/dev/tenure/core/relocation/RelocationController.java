@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides the automatic moves of one shard's contexts, during one term. Event loop only.
  *
- * <p>Contention gathers, load without contention spreads, and a context that one other shard uses
- * most follows it. Each move stores its way back, and {@link Returns} takes it once the contexts
- * are cold. A shard that has outgrown the others gives subtrees away for good.
+ * <p>Contention gathers, and load without contention spreads. Each move stores its way back, and
+ * {@link Returns} takes it once the contexts are cold. A shard that has outgrown the others gives
+ * subtrees away for good.
  */
 public final class RelocationController {
   /** Runs a system event on this shard, ahead of every queue. */
@@ -30,7 +30,6 @@ public final class RelocationController {
   private final LeaderTerm leader;
   private final Gathering gathering;
   private final Spreading spreading;
-  private final Affinity affinity;
   private final Splitting splitting;
   private final Returns returns;
 
@@ -44,7 +43,6 @@ public final class RelocationController {
     this.leader = leader;
     this.gathering = new Gathering(leader, nodeState, fetcher, moves);
     this.spreading = new Spreading(leader, nodeState, moves, splitter);
-    this.affinity = new Affinity(leader, nodeState.getCache(), moves);
     this.splitting = new Splitting(leader, moves);
     this.returns = new Returns(leader, moves);
     if (leader.getOptions().relocatesContexts()) {
@@ -54,9 +52,6 @@ public final class RelocationController {
 
   public void recordPrepare(Prepare prepare) {
     List<ContextClaims> contexts = prepare.demand().contexts();
-    if (leader.isEnabled(Feature.AFFINITY)) {
-      affinity.recordUse(contexts, prepare.attempt().shard());
-    }
     returns.recordUse(contexts);
     if (leader.isEnabled(Feature.SPREADING)) {
       spreading.recordPrepare(prepare.attempt(), contexts);
@@ -70,7 +65,6 @@ public final class RelocationController {
     if (leader.isEnabled(Feature.SPREADING)) {
       spreading.recordPlan(contexts);
     }
-    affinity.recordUse(contexts, leader.getShard());
   }
 
   /** Reports a read of {@code target} that has claimed nothing. */
@@ -78,7 +72,6 @@ public final class RelocationController {
     if (leader.isEnabled(Feature.SPREADING)) {
       spreading.recordSingleContext(target);
     }
-    affinity.recordLocalRead(target);
   }
 
   /** Reports a long read, which claims nothing, of {@code contextCount} contexts of this shard. */
