@@ -20,7 +20,7 @@ An encoding omits 0, `false` and null, so it cannot tell them from a component t
 The record is a `Drop` of an existing kind with the complement of the member's id, which version 8 carries through its own deployments. So it needs no gate.
 
 A supplied value could still change with the clock or with the next constructor, so both need confirmation. The check hashes only the statements on which the component depends.
-The hash of the whole constructor would change with each added component or validation.
+The hash of the whole constructor would change with each added component or validation. [That left gaps](bugs/supplied-component-changes.md), and the whole constructor counts.
 
 ## Messages
 

@@ -124,7 +124,7 @@ final class ApplicationUnits {
             confirmations);
     if (isSameCode
         && !indexEpochs.hasIgnoredIndexes()
-        && stored.getPendingDrops().containsAll(evolved.getPendingDrops())
+        && stored.hasDropsOf(evolved)
         && stored
             .getIdentities()
             .classesWithLostIdentity()

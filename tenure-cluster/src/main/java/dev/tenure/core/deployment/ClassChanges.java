@@ -38,20 +38,27 @@ final class ClassChanges {
           application.isStub() ? null : new ComponentSurvey(application));
     }
 
-    ComponentSurvey.@Nullable Computation findComputation(StoredClass type, StoredMember member) {
+    ComponentSurvey.@Nullable Computation findComputation(String className, String memberName) {
       return components == null
           ? null
-          : findField(type, member).findAny().map(components::findComputation).orElse(null);
+          : findField(className, memberName)
+              .findAny()
+              .map(components::findComputation)
+              .orElse(null);
     }
 
-    Stream<Field> listFields(StoredClass type) {
-      return Stream.ofNullable(classesByName.get(type.storedName()))
+    Stream<Field> listFields(String className) {
+      return Stream.ofNullable(classesByName.get(className))
           .flatMap(found -> ValueType.of(found).listFields().keySet().stream());
     }
 
     Stream<Field> findField(StoredClass type, StoredMember member) {
-      return listFields(type)
-          .filter(field -> StoredNames.getStoredName(field).equals(member.storedName()));
+      return findField(type.storedName(), member.storedName());
+    }
+
+    Stream<Field> findField(String className, String memberName) {
+      return listFields(className)
+          .filter(field -> StoredNames.getStoredName(field).equals(memberName));
     }
 
     boolean isIdField(StoredClass type, StoredMember member) {
@@ -110,11 +117,17 @@ final class ClassChanges {
 
   ComponentSurvey.@Nullable Computation findRunningComputation(
       StoredClass type, StoredMember member) {
-    return running.findComputation(type, member);
+    return running.findComputation(type.storedName(), member.storedName());
   }
 
   ComponentSurvey.@Nullable Computation findNextComputation(StoredClass type, StoredMember member) {
-    return next.findComputation(type, member);
+    return next.findComputation(type.storedName(), member.storedName());
+  }
+
+  /** Returns whether the running version computes the component, and the next may do otherwise. */
+  boolean changesComputation(String className, String memberName) {
+    ComponentSurvey.Computation computation = running.findComputation(className, memberName);
+    return computation != null && !computation.equals(next.findComputation(className, memberName));
   }
 
   boolean losesComparable(StoredClass type) {
@@ -135,7 +148,7 @@ final class ClassChanges {
             .map(StoredMember::storedName)
             .collect(Collectors.toSet());
     Set<Parameter> existingSources =
-        next.listFields(stored)
+        next.listFields(stored.storedName())
             .filter(field -> !addedNames.contains(StoredNames.getStoredName(field)))
             .flatMap(field -> next.initializers.getSources(field).stream())
             .collect(Collectors.toSet());

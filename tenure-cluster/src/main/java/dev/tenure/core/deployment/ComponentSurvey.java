@@ -4,18 +4,23 @@ import dev.tenure.Tenure;
 import dev.tenure.core.execution.Drop;
 import dev.tenure.core.value.ClassFiles;
 import dev.tenure.core.value.ClassTraits;
+import dev.tenure.core.value.InvalidValueException;
 import dev.tenure.core.value.ReachableCode;
 import dev.tenure.core.value.StoredNames;
+import dev.tenure.core.value.TypeSurvey;
+import dev.tenure.core.value.ValueCodecs;
 import dev.tenure.core.value.ValueType;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,26 +33,34 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Describes how the constructors of an application's records compute their components. */
 final class ComponentSurvey {
   /**
-   * @param codeHash the hash of the {@link ConstructorSlice}, and of the code that it calls
+   * @param codeHash the hash of the {@link ConstructorCode}, and of the code that it can run
    * @param isDeterministic whether that code uses neither the event nor a context's mutable state
    */
   record Computation(int codeHash, boolean isDeterministic) {}
 
   private static final String TENURE_NAME = Type.getInternalName(Tenure.class);
 
+  /** The methods that the JDK calls on a value that it is given. */
+  private static final Set<String> CALLBACK_NAMES =
+      Set.of("toString", "hashCode", "equals", "compareTo");
+
   private final Map<String, Class<?>> classesByInternalName;
   private final Map<String, byte[]> classFiles;
+  private final ValueCodecs codecs;
 
   ComponentSurvey(Application application) {
     classesByInternalName =
         application.code().getClasses().stream()
             .collect(Collectors.toMap(Type::getInternalName, Function.identity()));
     classFiles = application.bundle().extractClassFiles();
+    codecs = application.code().getSchema().getCodecs();
   }
 
   /** Returns every computed component of {@code classes} as an unsupplied one. */
@@ -69,16 +82,80 @@ final class ComponentSurvey {
       return null;
     }
     byte[] classFile = Objects.requireNonNull(classFiles.get(field.getDeclaringClass().getName()));
-    ReachableCode code =
-        ReachableCode.ofFragment(
-            ConstructorSlice.extractSlice(classFile, field),
-            this::findClassFile,
-            this::listSubtypes);
+    MethodNode code = ConstructorCode.extractCode(classFile, field);
+    boolean isDeterministic = streamInstructions(code).noneMatch(this::usesEventOrContext);
+    addCallbacks(code, field.getDeclaringClass());
+    // The name of a constant is all that code can learn of an enum without naming its class.
+    List<Integer> hashes =
+        streamInstructions(code)
+            .flatMap(node -> Stream.ofNullable(findInspectedEnum(node)))
+            .distinct()
+            .map(name ->
+                new ReachableCode(
+                        name,
+                        ConstantDescs.CLASS_INIT_NAME,
+                        "()V",
+                        this::findClassFile,
+                        this::listSubtypes)
+                    .computeHash())
+            .toList();
     return new Computation(
-        code.computeHash(),
-        code.getMethods().stream()
-            .flatMap(method -> method.instructions().stream())
-            .noneMatch(this::usesEventOrContext));
+        Objects.hash(findReachableCode(code).computeHash(), hashes), isDeterministic);
+  }
+
+  private ReachableCode findReachableCode(MethodNode code) {
+    return ReachableCode.ofFragment(code, this::findClassWithoutConstants, this::listSubtypes);
+  }
+
+  private Stream<AbstractInsnNode> streamInstructions(MethodNode code) {
+    return findReachableCode(code).getMethods().stream()
+        .flatMap(method -> method.instructions().stream());
+  }
+
+  /** Adds calls of the explicit callbacks of the values in {@code recordClass}. */
+  private void addCallbacks(MethodNode code, Class<?> recordClass) {
+    listValueClasses(recordClass).stream()
+        .filter(type -> type != recordClass && classFiles.containsKey(type.getName()))
+        .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
+        .filter(method -> CALLBACK_NAMES.contains(method.getName()))
+        // The implicit methods of a record are final.
+        .filter(method ->
+            !method.getDeclaringClass().isRecord() || !Modifier.isFinal(method.getModifiers()))
+        .sorted(Comparator.comparing(Method::toString))
+        .forEach(method ->
+            code.visitMethodInsn(
+                Opcodes.INVOKEVIRTUAL,
+                Type.getInternalName(method.getDeclaringClass()),
+                method.getName(),
+                Type.getMethodDescriptor(method),
+                false));
+  }
+
+  private List<Class<?>> listValueClasses(Class<?> recordClass) {
+    try {
+      return TypeSurvey.of(codecs.getCodec(ValueType.of(recordClass))).listValueClasses();
+    } catch (InvalidValueException _) {
+      return List.of(); // No event can store such a record.
+    }
+  }
+
+  /** Returns the enum that {@code instruction} uses otherwise than by loading a constant. */
+  private @Nullable String findInspectedEnum(AbstractInsnNode instruction) {
+    String name =
+        switch (instruction) {
+          case MethodInsnNode call -> call.owner;
+          case LdcInsnNode load when load.cst instanceof Type type -> type.getInternalName();
+          case FieldInsnNode access when !isEnumConstant(access) -> access.owner;
+          default -> "";
+        };
+    Class<?> type = classesByInternalName.get(name);
+    return type != null && type.isEnum() ? name : null;
+  }
+
+  private boolean isEnumConstant(FieldInsnNode access) {
+    return Stream.ofNullable(classesByInternalName.get(access.owner))
+        .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+        .anyMatch(field -> field.isEnumConstant() && field.getName().equals(access.name));
   }
 
   private static boolean isComputed(Field field) {
@@ -86,10 +163,14 @@ final class ComponentSurvey {
     return traits != null && List.of(traits.computedComponents()).contains(field.getName());
   }
 
-  /** Omits the static initializer of an enum, which changes with each added constant. */
   private byte @Nullable [] findClassFile(String internalName) {
+    return classFiles.get(internalName.replace('/', '.'));
+  }
+
+  /** Omits the static initializer of an enum, which changes with each added constant. */
+  private byte @Nullable [] findClassWithoutConstants(String internalName) {
     Class<?> type = classesByInternalName.get(internalName);
-    byte[] classFile = classFiles.get(internalName.replace('/', '.'));
+    byte[] classFile = findClassFile(internalName);
     if (classFile == null || type == null || !type.isEnum()) {
       return classFile;
     }

@@ -227,9 +227,10 @@ final class SchemaDescriptor {
     calls.forEach((key, call) ->
         evolved.calls.merge(key, callCheck.evolveCall(call), StoredCall::mergeHistory));
     evolved.mergeClasses(this, drops);
-    evolved.erasedFields.addAll(
-        new SuppliedComponentCheck(this, codeChanges.classChanges(), problems)
-            .checkComponents(next, erasedFields));
+    SuppliedComponentCheck componentCheck =
+        new SuppliedComponentCheck(this, codeChanges.classChanges(), problems);
+    evolved.erasedFields.addAll(componentCheck.checkComponents(next, erasedFields));
+    componentCheck.checkMessages(getQueuedValues().messageLayouts());
     problems.throwIfAny();
     evolved.erasedFields.addAll(erasedFields);
     Set<Drop> purged = listDrops().filter(this::isPurged).collect(Collectors.toSet());
@@ -362,6 +363,23 @@ final class SchemaDescriptor {
                       StoredNames.computeId(declared.storedName()),
                       StoredNames.computeId(member.storedName())));
         });
+  }
+
+  /** Returns whether a field or a pending follow-up event can hold an instance of {@code type}. */
+  boolean mayStoreInstances(StoredClass type) {
+    return type.use() == StoredClass.Use.STATE
+        || getQueuedValues().argumentLayouts().stream()
+            .anyMatch(layout -> layout.storedName().equals(type.storedName()))
+        || calls.values().stream()
+            .filter(call -> call.isFollowUpTarget() && call.support() != FormerCall.Support.NONE)
+            .anyMatch(
+                call -> call.shape().arguments().membersByClass().containsKey(type.storedName()));
+  }
+
+  /** Returns whether this descriptor has every pending and finished drop of {@code other}. */
+  boolean hasDropsOf(SchemaDescriptor other) {
+    return pendingDrops.containsAll(other.pendingDrops)
+        && erasedFields.containsAll(other.erasedFields);
   }
 
   boolean usesPriorityQueue() {

@@ -5,7 +5,6 @@ import dev.tenure.core.execution.Drop;
 import dev.tenure.core.value.StoredNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -77,7 +76,7 @@ final class SuppliedComponentCheck {
     Computation running = code.findRunningComputation(type, member);
     if (stored == null || (running == null && code.hasRunningMember(type, member))) {
       return next != null;
-    } else if (stored.use() != StoredClass.Use.STATE || Objects.equals(running, next)) {
+    } else if (!previous.mayStoreInstances(stored) || (running == null && next == null)) {
       return false;
     } else if (next == null) {
       reportComponent(
@@ -90,17 +89,33 @@ final class SuppliedComponentCheck {
       reportComponent(
           type,
           member,
-          "would differ between reads of a stored value that lacks it, since the constructor computes it from the event or from a context. Compute it where the record is created.",
+          "would differ between reads of a stored value that lacks it, since the constructor uses the event or a context. Move that code to where the record is created.",
           "To let such values read 0, false or null");
       return true;
-    } else if (running != null) {
-      reportComponent(
-          type,
-          member,
-          "is computed otherwise by the constructor, which may supply it to older stored values. Assign those values again first, which stores it.",
-          "If no stored value lacks it, or to give them the new result");
+    } else if (running != null && !running.equals(next)) {
+      reportChange(type.storedName(), member.displayName());
     }
     return false;
+  }
+
+  /** A subscriber knows no history, so its constructor supplies whatever a message lacks. */
+  void checkMessages(List<ValueLayout> layouts) {
+    for (ValueLayout stored : layouts) {
+      ValueLayout successor = code.findNextLayout(stored.storedName());
+      if (successor != null && !successor.isEnum()) {
+        successor.listMembersMissingFrom(stored).stream()
+            .filter(member -> code.changesComputation(stored.storedName(), member.storedName()))
+            .forEach(member -> reportChange(stored.storedName(), member.displayName()));
+      }
+    }
+  }
+
+  private void reportChange(String className, String displayName) {
+    problems.reportUnlessDropped(
+        className,
+        displayName,
+        "may be supplied to older stored values by a constructor whose code has changed. Assign those values again first, which stores it.",
+        "If no stored value lacks it, or to give them the new result (0, false or null if the constructor throws)");
   }
 
   private void reportComponent(

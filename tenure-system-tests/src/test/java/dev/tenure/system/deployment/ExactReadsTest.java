@@ -2,7 +2,6 @@ package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +59,6 @@ class ExactReadsTest {
   }
 
   @Test
-  @ExpectedFailure(message = "currency=null")
   void addedValidationErasesNoSuppliedComponent() {
     String constructor = "public Transfer { if (currency == null) { currency = \"EUR\"; } %s }";
     CompiledVersion first = compileVersion(LEDGER.formatted("", ""), "");
@@ -74,13 +72,12 @@ class ExactReadsTest {
     first.call(cluster, ADD_CALL);
     second.deploy(cluster);
 
-    third.deploy(cluster);
+    assertThat(third.tryDeploy(cluster)).contains("--drop Transfer.currency");
 
-    assertThat((String) third.call(cluster, "describeTransfer")).endsWith("currency=EUR]");
+    assertThat((String) second.call(cluster, "describeTransfer")).endsWith("currency=EUR]");
   }
 
   @Test
-  @ExpectedFailure(message = "the quantity of the timer")
   void removedDefaultChangesNoPendingTimer() {
     String members =
         """
@@ -100,10 +97,10 @@ class ExactReadsTest {
     first.call(cluster, "scheduleRefund, new Account.Refund(500)");
     second.deploy(cluster);
 
-    third.deploy(cluster);
+    assertThat(third.tryDeploy(cluster)).contains("--drop Refund.quantity");
 
     cluster.runFor(Duration.ofMinutes(1));
-    assertThat(third.call(cluster, "getQuantity")).as("the quantity of the timer").isEqualTo(1);
+    assertThat(second.call(cluster, "getQuantity")).as("the quantity of the timer").isEqualTo(1);
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record's constructor supplies the components that were added with it, and no others. */
@@ -17,6 +18,8 @@ class SuppliedComponentTest {
   private static final String DEFAULT_CURRENCY =
       "if (currency == null) { currency = getDefaultCurrency(); }";
   private static final String MINIMUM = "cents = Math.max(cents, 5);";
+  private static final String VALIDATION =
+      "long limit = 1_000; if (cents > limit) { throw new IllegalArgumentException(); }";
 
   @TempDir Path directory;
   private SimulatedCluster cluster;
@@ -26,7 +29,7 @@ class SuppliedComponentTest {
     storePrice();
     CompiledVersion second = compileVersion(COMPONENTS, MINIMUM + DEFAULT_CURRENCY);
     second.deploy(cluster);
-    compileVersion(COMPONENTS, MINIMUM + DEFAULT_CURRENCY + "Objects.hash(cents);").deploy(cluster);
+    compileVersion(", BOX", COMPONENTS, MINIMUM + DEFAULT_CURRENCY, "EUR").deploy(cluster);
     List<?> messages =
         (List<?>)
             second.evaluate(
@@ -84,19 +87,18 @@ class SuppliedComponentTest {
   @Test
   void unrelatedChangesKeepTheDefaults() {
     storePrice();
-    String defaults = DEFAULT_CURRENCY + "unit = unit == null ? Unit.PIECE : unit;";
+    String defaults = DEFAULT_CURRENCY + "unit = unit == null ? Unit.PIECE : unit;" + VALIDATION;
     compileVersion(COMPONENTS + ", Unit unit", defaults).deploy(cluster);
     CompiledVersion third =
         compileVersion(
             ", BOX",
-            "int count, Unit unit, " + COMPONENTS,
-            "long limit = 1_000; if (cents > limit) { throw new IllegalArgumentException(); } if (count == 0) { count++; }"
-                + defaults,
+            "long count, Unit unit, String note, " + COMPONENTS,
+            "if (count == 0) { count = 1; }" + defaults,
             "EUR");
     third.deploy(cluster);
 
     assertThat(third.call(cluster, "describePrice"))
-        .isEqualTo("Price[count=1, unit=PIECE, cents=0, currency=EUR]");
+        .isEqualTo("Price[count=1, unit=PIECE, note=null, cents=0, currency=EUR]");
   }
 
   @Test
@@ -112,17 +114,81 @@ class SuppliedComponentTest {
       strings = {
         "long number = Tenure.getRandom().nextLong(); if (note == null) { note = \"n\" + number; }",
         "note = Objects.requireNonNullElseGet(note, () -> Tenure.getTime().toString());",
+        "if (cents > Tenure.getTime().getEpochSecond()) { throw new IllegalArgumentException(); } note = \"n\";",
         "Object time = Optional.<Instant>empty().orElseGet(Tenure::getTime); note = \"\" + time;"
       })
-  void onlyTheComponentThatDependsOnTheEventNeedsConfirmation(String statements) {
+  void constructorThatUsesTheEventSuppliesNothing(String statements) {
     storePrice();
     CompiledVersion second =
         compileVersion(COMPONENTS + ", String note", statements + DEFAULT_CURRENCY);
 
-    assertThat(second.tryDeploy(cluster)).contains("--drop Price.note").doesNotContain("currency");
-    second.deploy(cluster, "Price.note");
+    assertThat(second.tryDeploy(cluster)).contains("--drop Price.note", "--drop Price.currency");
+    second.deploy(cluster, "Price.note", "Price.currency");
     assertThat(second.call(cluster, "describePrice"))
-        .isEqualTo("Price[cents=0, currency=EUR, note=null]");
+        .isEqualTo("Price[cents=0, currency=null, note=null]");
+  }
+
+  /** Each case has the declarations, in which 19 becomes 21, and the default of the tax. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          enum Vat { FULL(19); final int rate; Vat(int rate) { this.rate = rate; } }     | Vat.FULL.rate
+          enum Vat { FULL(19); final int rate; Vat(int rate) { this.rate = rate; } }     | vat.rate
+          enum Vat { FULL; static final Integer RATE = 19; }                             | Vat.RATE
+          enum Vat { FULL; public String toString() { return "19"; } }                   | Long.parseLong("" + vat)
+          enum Vat { FULL, RATE_19 }                                                     | EnumSet.allOf(Vat.class).toString().hashCode()
+          """)
+  void changeOfAnEnumThatADefaultReadsNeedsConfirmation(String declaration, String tax) {
+    String members =
+        """
+        public %s
+        public record Order(Vat vat%s) { public Order { %s } }
+        Order order;
+        """;
+    String constructor = "if (tax == 0) { tax = " + tax + "; }";
+    cluster = compileMembers(members.formatted(declaration, "", "")).startCluster(1);
+    compileMembers(members.formatted(declaration, ", long tax", constructor)).deploy(cluster);
+
+    assertThat(
+            compileMembers(
+                    members.formatted(declaration.replace("19", "21"), ", long tax", constructor))
+                .tryDeploy(cluster))
+        .contains("--drop Order.tax");
+  }
+
+  @Test
+  void defaultOfAComponentThatAnotherDefaultReadsCountsForBoth() {
+    String constructor = "if (rate == 0) { rate = %d; } if (tax == 0) { tax = cents * rate; }";
+    String components = "long cents, long rate, long tax";
+    storePrice();
+    compileVersion(components, constructor.formatted(19)).deploy(cluster);
+
+    assertThat(compileVersion(components, constructor.formatted(21)).tryDeploy(cluster))
+        .contains("--drop Price.rate", "--drop Price.tax");
+  }
+
+  @Test
+  void changedDefaultOfAClassThatIsOnlyPublishedNeedsConfirmation() {
+    String members =
+        """
+        public record Notice(int cents%s) { public Notice { %s } }
+        public void sendNotice() { Tenure.publish("notices", id, new Notice(1%s)); }
+        """;
+    String constructor = "if (count == 0) { count = %d; }";
+    cluster = compileMembers(members.formatted("", "", "")).startCluster(1);
+    compileMembers(members.formatted(", int count", constructor.formatted(1), ", 0"))
+        .deploy(cluster);
+    CompiledVersion third =
+        compileMembers(members.formatted(", int count", constructor.formatted(2), ", 0"));
+
+    assertThat(third.tryDeploy(cluster)).contains("--drop Notice.count");
+    third.deploy(cluster, "Notice.count");
+  }
+
+  private CompiledVersion compileMembers(String members) {
+    return new CompiledVersion(directory, "", members, "");
   }
 
   private void storePrice() {

@@ -28,13 +28,37 @@ final class DeploymentModel {
         && !changesSuppliedComponent(model, next);
   }
 
+  /** Any change of a record changes its constructor, if that has a minimum. */
   private static boolean changesSuppliedComponent(Model model, VersionTraits next) {
-    RecordLayout nextLayout = next.getLayout(RecordUse.LIMIT);
-    return model.getTraits().getLayout(RecordUse.LIMIT).typesByName().entrySet().stream()
-        .filter(component -> model.isSupplied(RecordUse.LIMIT, component.getKey()))
-        .anyMatch(component ->
-            !nextLayout.hasMinimum()
-                || !component.getValue().equals(nextLayout.typesByName().get(component.getKey())));
+    return Stream.of(RecordUse.values())
+        .anyMatch(use -> {
+          RecordLayout layout = model.getTraits().getLayout(use);
+          return !layout.equals(next.getLayout(use))
+              && layout.typesByName().keySet().stream()
+                  .anyMatch(name -> model.isSupplied(use, name));
+        });
+  }
+
+  /** Throws if {@code value} would lose a supplied component without a confirmation. */
+  private static void requireSameDefaults(
+      Model model,
+      VersionTraits next,
+      Confirmations confirmations,
+      RecordUse use,
+      Map<String, Long> value) {
+    RecordLayout layout = next.getLayout(use);
+    for (String name : layout.typesByName().keySet()) {
+      if (!value.containsKey(name)
+          && model.isSupplied(use, name)
+          && !layout.hasMinimum()
+          && confirmations.droppedNames().stream()
+              .noneMatch(dropped -> getStoredName(dropped).equalsIgnoreCase(use + "." + name))) {
+        throw new Violation(
+            "model",
+            "without a confirmation, the %s %s has lost its default of %s"
+                .formatted(use, value, name));
+      }
+    }
   }
 
   static void applyDeployment(
@@ -44,8 +68,18 @@ final class DeploymentModel {
       throw new Violation("model", "a deployment has narrowed a field");
     }
     Stream.concat(model.timers.stream(), model.deadLetters.stream())
-        .forEach(timer -> requireSameMeaning(next, RecordUse.REFUND, timer.refund()));
-    model.backlog.forEach(payment -> requireSameMeaning(next, RecordUse.PAYMENT, payment.value()));
+        .forEach(timer -> {
+          requireSameMeaning(next, RecordUse.REFUND, timer.refund());
+          requireSameDefaults(model, next, confirmations, RecordUse.REFUND, timer.refund());
+        });
+    model.backlog.forEach(payment -> {
+      requireSameMeaning(next, RecordUse.PAYMENT, payment.value());
+      requireSameDefaults(model, next, confirmations, RecordUse.PAYMENT, payment.value());
+    });
+    model.accounts.values().stream()
+        .filter(account -> account.limit != null)
+        .forEach(account ->
+            requireSameDefaults(model, next, confirmations, RecordUse.LIMIT, account.limit));
     // The confirmation of a changed default erases nothing.
     confirmations.droppedNames().stream()
         .filter(name ->

@@ -55,6 +55,19 @@ class UpgradedDescriptorTest {
   }
 
   @Test
+  void unchangedDefaultFromTheClockNeedsConfirmationOnce() throws IOException {
+    Application running =
+        loadApplication(
+            "long cents",
+            "Offer offer; record Offer(java.time.Instant time) { Offer { if (time == null) { time = dev.tenure.Tenure.getTime(); } } }");
+
+    assertThatThrownBy(() -> evolveDescriptor(running, 2, running))
+        .hasMessageContaining("--drop Offer.time");
+    SchemaDescriptor evolved = evolveDescriptor(running, 2, running, "Offer.time");
+    assertThatCode(() -> evolveStored(evolved, running, running)).doesNotThrowAnyException();
+  }
+
+  @Test
   void confirmedRemovalConfirmsNoOtherChange() throws IOException {
     Application running = loadApplication("long dollars, long cents");
     Application reduced = loadApplication("long cents");
