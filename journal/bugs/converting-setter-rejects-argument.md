@@ -8,6 +8,8 @@
 
 **Fix.** `ConvertingSetter` passes the value as text, as another numeric type, or in another container. A scalar field must then equal the input, so no conversion changes a value silently.
 
+A tester then found that `[3, 3, 1]` lost an element through a setter's `Set`, and that a `BigDecimal` of `10` was rejected since a `double` made it `10.0`. The first is rejected, and decimals are compared by value.
+
 **Cost.** Any other setter, such as `setCreated(long)` for an `Instant`, may hold a check, so its member is still rejected. The message names the parameter type that is needed.
 
 **Tests.** `JsonSettersTest`.

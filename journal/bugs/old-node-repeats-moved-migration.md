@@ -6,6 +6,6 @@
 
 **Fix.** Before the finalization, `migrate` refuses to start unless every member answers with the new build. The command cannot send the stored id instead: it does not know the supertypes that deployments have removed, and an old node would call the method of that id.
 
-**Cost.** No migration runs between the first and the last restart of an upgrade. The check is made once, so a rollback during a running migration escapes it.
+**Cost.** No migration runs between the first and the last restart of an upgrade. The check is made once, so a rollback during a running migration escaped it: the old node reported no progress, and the command started that shard again. The command therefore stops when a shard reports less progress than before.
 
-**Test.** `ResumedMigrationTest.migrationIsRefusedWhileAMemberMayHaveThePreviousBuild`.
+**Test.** `ResumedMigrationTest.migrationIsRefusedWhileAMemberMayHaveThePreviousBuild` and `migrationStopsIfAShardLosesItsProgress`.

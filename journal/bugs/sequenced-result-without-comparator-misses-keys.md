@@ -8,6 +8,8 @@
 
 **Fix.** It implements `SequencedMap` and `SequencedSet`.
 
-**Cost.** None. The view from `TreeMap.sequencedKeySet()` hides its comparator from the node, so its copy still compares with `equals`.
+The view from `TreeMap.sequencedKeySet()` hides its comparator, so its copy still compared with `equals`. It gets the comparator of the map from which it came, like `keySet()`.
 
-**Tests.** `UntypedValueTest.sequencedCopyThrowsIfOnlyTheComparatorCouldAnswer`.
+**Cost.** Such a view cannot be stored if the comparator is the application's.
+
+**Tests.** `UntypedValueTest.sequencedCopyThrowsIfOnlyTheComparatorCouldAnswer` and `sequencedKeySetOfASortedMapKeepsItsComparator`.

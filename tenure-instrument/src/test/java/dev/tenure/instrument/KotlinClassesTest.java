@@ -142,6 +142,27 @@ class KotlinClassesTest {
   }
 
   @Test
+  void exceptionAndItsSuperclassKeepTheirDelegates() {
+    SubjectDriver driver =
+        createDriver(
+            """
+            class CodedException extends RuntimeException {
+              private final Comparable<String> $$delegate_0;
+              CodedException(Comparable<String> code) { $$delegate_0 = code; }
+              public String toString() { return "code " + $$delegate_0; }
+            }
+            class BookingException extends CodedException {
+              private final Comparable<String> $$delegate_0;
+              BookingException(String code, String room) { super(code); $$delegate_0 = room; }
+              public String toString() { return super.toString() + " in " + $$delegate_0; }
+            }
+            """,
+            "public void run() { throw new BookingException(\"E42\", \"attic\"); }");
+
+    assertThat(driver.decodeRejection("run").toString()).isEqualTo("code E42 in attic");
+  }
+
+  @Test
   void objectExpressionThatCapturesAVariableRejectsItsEvent() {
     String source =
         SourceCompiler.wrapMembers(

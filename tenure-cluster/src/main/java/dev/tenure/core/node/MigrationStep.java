@@ -35,7 +35,7 @@ public final class MigrationStep {
           Migration.Progress.readFrom(reader), reader.hasRemaining() ? reader.readString() : null);
     }
 
-    byte[] encode() {
+    public byte[] encode() {
       ByteWriter writer = progress.writeTo(new ByteWriter());
       return (rejection == null ? writer : writer.writeString(rejection)).toByteArray();
     }

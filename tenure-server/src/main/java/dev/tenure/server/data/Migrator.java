@@ -18,6 +18,7 @@ import dev.tenure.core.schema.MethodModel;
 import dev.tenure.core.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class Migrator {
   private static final int MAX_FAILURE_COUNT = 8;
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private static final Comparator<Progress> PROGRESS_ORDER =
+      Comparator.comparingInt(Progress::passNumber).thenComparingLong(Progress::contextCount);
 
   private final ClusterConnection admin;
   private final ContextLister lister;
@@ -233,6 +237,11 @@ public final class Migrator {
       MigrationStep.Result result = MigrationStep.Result.decode(reply.body());
       if (result.rejection() != null) {
         throw new IOException(result.rejection());
+      }
+      if (PROGRESS_ORDER.compare(result.progress(), state.progress) < 0) {
+        throw new IOException(
+            "shard %d reports less progress than before, so further calls could be repeated. Its leader may have been rolled back to a build that does not find the progress of a moved method."
+                .formatted(state.shard));
       }
       state.progress = result.progress();
       state.failureCount = 0;

@@ -11,6 +11,7 @@ import dev.tenure.core.schema.Invocation;
 import dev.tenure.core.schema.Schema;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.ContextResolver;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Collection;
@@ -108,6 +109,16 @@ class JsonSettersTest {
     long seats;
     Instant created;
     Optional<String> note;
+    List<Integer> floors;
+    BigDecimal price;
+
+    public void setFloors(Set<Integer> values) {
+      floors = List.copyOf(values);
+    }
+
+    public void setPrice(double value) {
+      price = BigDecimal.valueOf(value);
+    }
 
     public void setNote(String text) {
       note = Optional.of(text);
@@ -214,6 +225,9 @@ class JsonSettersTest {
     assertThat(convertArgument("addBooking", json))
         .hasToString("2027-01-10 [a] [b] 3 4 Optional[c]");
     assertThat(convertArgument("addBooking", "{}")).extracting("day").isNull();
+    assertThat(convertArgument("addBooking", "{\"floors\": [3, 1], \"price\": 10}"))
+        .extracting("floors", "price")
+        .containsExactly(List.of(3, 1), new BigDecimal("10.0"));
   }
 
   @ParameterizedTest
@@ -222,6 +236,8 @@ class JsonSettersTest {
       textBlock =
           """
           {"day": "1999-01-01"}               | invalid day
+          {"floors": [3, 3, 1]}               | repeats an element
+          {"price": 0.12345678901234567891}   | a setter whose parameter has the type BigDecimal
           {"count": -1}                       | invalid count
           {"seats": 4294967297}               | a setter whose parameter has the type long
           {"created": "2027-01-10T00:00:00Z"} | a setter whose parameter has the type Instant

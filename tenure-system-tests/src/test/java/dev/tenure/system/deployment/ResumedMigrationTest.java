@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -148,6 +150,41 @@ class ResumedMigrationTest {
         .hasMessageContainingAll("no call was made", "has a build of version 8");
     assertThatThrownBy(() -> RollingUpgrade.requireMigrationSupport(createStatus(map, 9, 9)))
         .hasMessageContainingAll("no call was made", "does not answer");
+  }
+
+  /** A node of version 8 finds no progress under the id of a method that has moved. */
+  @Test
+  void migrationStopsIfAShardLosesItsProgress() {
+    CompiledVersion version = compileVersion("Account");
+    SimulatedCluster cluster = startCluster(version);
+    AtomicBoolean isRolledBack = new AtomicBoolean();
+    AdminConnection connection =
+        new AdminConnection(cluster) {
+          @Override
+          public SortedMap<Integer, AdminResult> runCommand(
+              String name, SortedMap<Integer, Message> commands) {
+            SortedMap<Integer, AdminResult> results = super.runCommand(name, commands);
+            if (isRolledBack.getAndSet(false)) {
+              results.replaceAll((_, _) ->
+                  AdminResult.ofSuccess(new MigrationStep.Result(Progress.NONE, null).encode()));
+            }
+            return results;
+          }
+        };
+    Migrator migrator =
+        new Migrator(
+            connection,
+            cluster.getClients().getLast(),
+            loadSchema(version),
+            "Account.chargeFee",
+            1);
+    AtomicInteger roundCount = new AtomicInteger();
+
+    assertThatIOException()
+        .isThrownBy(() ->
+            migrator.migrateContexts(
+                false, _ -> isRolledBack.set(roundCount.getAndIncrement() == 0)))
+        .withMessageContaining("less progress than before");
   }
 
   /** Only the first members answer, one for each of {@code supportedVersions}. */

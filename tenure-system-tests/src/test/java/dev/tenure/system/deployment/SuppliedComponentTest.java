@@ -2,6 +2,7 @@ package dev.tenure.system.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tenure.system.issues.ExpectedFailure;
 import dev.tenure.testkit.SimulatedCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -185,6 +186,29 @@ class SuppliedComponentTest {
 
     assertThat(third.tryDeploy(cluster)).contains("--drop Notice.count");
     third.deploy(cluster, "Notice.count");
+  }
+
+  @Test
+  @ExpectedFailure(message = "currency=null")
+  void storedOutcomeHasTheDefaultOfAComponentThatWasAddedSince() {
+    String members =
+        """
+        public record Receipt(int cents%s) { public Receipt { %s } }
+        public Receipt createReceipt() { return new Receipt(5%s); }
+        """;
+    String call =
+        "client.withIdempotencyKey(\"key\").call(Ref.of(Account.class, \"a\"), Account::createReceipt)";
+    CompiledVersion first = compileMembers(members.formatted("", "", ""));
+    CompiledVersion second =
+        compileMembers(
+            members.formatted(
+                ", String currency", "if (currency == null) { currency = \"EUR\"; }", ", null"));
+    cluster = first.startCluster(1);
+    first.evaluate(cluster, call);
+
+    second.deploy(cluster);
+
+    assertThat(second.evaluate(cluster, call)).hasToString("Receipt[cents=5, currency=EUR]");
   }
 
   private CompiledVersion compileMembers(String members) {

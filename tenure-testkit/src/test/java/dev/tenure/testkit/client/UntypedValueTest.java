@@ -91,6 +91,16 @@ class UntypedValueTest {
       return names;
     }
 
+    public SequencedSet<String> getSequencedKeys() {
+      return getSequencedAges().sequencedKeySet();
+    }
+
+    public SequencedSet<String> getKeysIgnoringCase(boolean isReversed) {
+      TreeMap<String, Integer> ages = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      ages.putAll(getSequencedAges());
+      return isReversed ? ages.sequencedKeySet().reversed() : ages.sequencedKeySet();
+    }
+
     public Map<String, Integer> getAges() {
       return getSequencedAges();
     }
@@ -177,6 +187,20 @@ class UntypedValueTest {
     assertThatThrownBy(() -> ages.get(" ada")).hasMessageContaining("comparator");
     assertThatThrownBy(() -> ages.reversed().get(" ada")).hasMessageContaining("comparator");
     assertThatThrownBy(() -> names.contains(" ada")).hasMessageContaining("comparator");
+  }
+
+  @Test
+  void sequencedKeySetOfASortedMapKeepsItsComparator(TenureClient client) {
+    Ref<Account> account = client.create(Account::new, "a");
+    SequencedSet<String> keys = client.call(account, Account::getSequencedKeys);
+    SequencedSet<String> ascending = client.call(account, Account::getKeysIgnoringCase, false);
+    SequencedSet<String> descending = client.call(account, Account::getKeysIgnoringCase, true);
+
+    assertThat(List.copyOf(keys)).containsExactly("ada", "bob");
+    assertThatThrownBy(() -> keys.contains(" ada")).hasMessageContaining("comparator");
+    assertThat(List.copyOf(ascending)).containsExactly("ada", "bob");
+    assertThat(List.copyOf(descending)).containsExactly("bob", "ada");
+    assertThat(List.of(ascending.contains("ADA"), descending.contains("BOB"))).containsOnly(true);
   }
 
   @Test

@@ -4,6 +4,8 @@ import dev.tenure.core.codec.MalformedDataException;
 import dev.tenure.core.unit.ContextKey;
 import dev.tenure.core.value.CanonicalValues;
 import dev.tenure.core.value.EncodedArguments;
+import dev.tenure.core.value.StoredNames;
+import dev.tenure.core.value.TypeSurvey;
 import dev.tenure.core.value.ValueType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Computes the {@linkplain KeyFingerprints#aliasHashes aliases} of a call: the hashes of the other
@@ -26,7 +29,12 @@ public final class CallAliases {
 
   private record MethodKey(int rootClassId, int methodId) {}
 
+  /** The declared types within the arguments of one method. */
+  private record ArgumentTypes(
+      boolean admitsSetsAndLists, Map<Integer, ValueType> typesByMemberId) {}
+
   private final Schema schema;
+  private final Map<MethodModel, ArgumentTypes> argumentTypesByMethod = new ConcurrentHashMap<>();
   private final Map<MethodKey, Set<MethodModel>> declarationsByMethod = new HashMap<>();
 
   public CallAliases(Schema schema) {
@@ -70,7 +78,7 @@ public final class CallAliases {
     return List.copyOf(hashes);
   }
 
-  private static void addAlias(
+  private void addAlias(
       Invocation call, ContextKey target, MethodModel method, byte[] arguments, Set<Long> hashes) {
     Invocation alias =
         new Invocation(call.kind(), target, method.getId(), Fingerprints.NONE, arguments, 0, 0);
@@ -78,10 +86,35 @@ public final class CallAliases {
     addSetAlias(alias, method, hashes);
   }
 
-  private static void addSetAlias(Invocation call, MethodModel method, Set<Long> hashes) {
-    List<ValueType> types = method.getParameterTypes();
-    if (types.stream().anyMatch(CanonicalValues::admitsSetsAndLists)) {
-      byte[] withSets = CanonicalValues.canonicalizeListsAsSets(call.arguments(), types);
+  private ArgumentTypes surveyArguments(MethodModel method) {
+    List<ValueType> types =
+        method.getParameterTypes().stream()
+            .flatMap(type -> TypeSurvey.of(schema.getCodecs().getCodec(type)).listTypes().stream())
+            .toList();
+    Map<Integer, ValueType> typesByMemberId = new HashMap<>();
+    // A name that two classes share can only cost an alias: no call has a set where it cannot.
+    for (ValueType type : types) {
+      if (!type.rawClass().isArray()
+          && !type.rawClass().isPrimitive()
+          && !StoredNames.isContextClass(type.rawClass())) {
+        type.listFields()
+            .forEach((field, fieldType) ->
+                typesByMemberId.merge(
+                    StoredNames.computeId(StoredNames.getStoredName(field)),
+                    fieldType,
+                    (first, second) -> CanonicalValues.admitsSetsAndLists(first) ? first : second));
+      }
+    }
+    return new ArgumentTypes(
+        types.stream().anyMatch(CanonicalValues::admitsSetsAndLists), typesByMemberId);
+  }
+
+  private void addSetAlias(Invocation call, MethodModel method, Set<Long> hashes) {
+    ArgumentTypes types = argumentTypesByMethod.computeIfAbsent(method, this::surveyArguments);
+    if (types.admitsSetsAndLists) {
+      byte[] withSets =
+          CanonicalValues.canonicalizeListsAsSets(
+              call.arguments(), method.getParameterTypes(), types.typesByMemberId);
       if (!Arrays.equals(withSets, CanonicalValues.canonicalizeArguments(call.arguments()))) {
         hashes.add(CallFingerprint.hashCall(call, withSets));
       }

@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites encoded values so that equal ones have equal bytes, without the application's classes.
@@ -30,8 +33,10 @@ public final class CanonicalValues {
   private final ByteReader reader;
   private final KeptOrder keptOrder;
 
-  /** Whether the next list becomes a set. */
-  private boolean convertsLists;
+  /** The declared type of the next value, or null if no list in it becomes a set. */
+  private @Nullable ValueType declaredType;
+
+  private Map<Integer, ValueType> typesByMemberId = Map.of();
 
   private CanonicalValues(byte[] input, KeptOrder keptOrder) {
     this.input = input;
@@ -58,14 +63,16 @@ public final class CanonicalValues {
   }
 
   /** Like {@link #canonicalizeArguments}, as if each list were a set where its type admits that. */
-  public static byte[] canonicalizeListsAsSets(byte[] arguments, List<ValueType> types) {
+  public static byte[] canonicalizeListsAsSets(
+      byte[] arguments, List<ValueType> types, Map<Integer, ValueType> typesByMemberId) {
     CanonicalValues values = new CanonicalValues(arguments, KeptOrder.DECLARED);
+    values.typesByMemberId = typesByMemberId;
     ByteWriter output = new ByteWriter(arguments.length);
     for (ValueType type : types) {
-      values.convertsLists = admitsSetsAndLists(type);
+      values.declaredType = type;
       values.copyValue(output, 0);
     }
-    values.convertsLists = false;
+    values.declaredType = null;
     return output.writeRaw(values.copyValues()).toByteArray();
   }
 
@@ -91,6 +98,10 @@ public final class CanonicalValues {
     ValueReader.checkDepth(depth);
     int start = reader.getPosition();
     int tag = reader.readByte();
+    if (declaredType != null && declaredType.rawClass() == Optional.class) {
+      declaredType = declaredType.getArgument(0);
+    }
+    boolean convertsLists = declaredType != null && admitsSetsAndLists(declaredType);
     boolean isOrdered =
         keepsDeclaredOrder
             || (keptOrder == KeptOrder.ALL && tag != Tag.UNORDERED_SET && tag != Tag.UNORDERED_MAP);
@@ -113,7 +124,11 @@ public final class CanonicalValues {
           copyMembers(output.writeByte(Tag.STRUCT), depth);
       case Tag.LIST -> {
         if (convertsLists) {
-          copyListAsSet(output, depth);
+          copyEntries(
+              output.writeByte(Tag.UNORDERED_SET),
+              /* valuesPerEntry= */ 1,
+              depth,
+              /* isOrdered= */ false);
         } else {
           copyList(output, depth);
         }
@@ -138,18 +153,19 @@ public final class CanonicalValues {
     int count = reader.readCount();
     output.writeByte(Tag.LIST).writeVarInt(count);
     for (int index = 0; index < count; index++) {
-      copyValue(output, depth + 1);
+      copyElement(output, depth, /* argumentIndex= */ 0);
     }
   }
 
-  private void copyListAsSet(ByteWriter output, int depth) {
-    convertsLists = false;
-    copyEntries(
-        output.writeByte(Tag.UNORDERED_SET),
-        /* valuesPerEntry= */ 1,
-        depth,
-        /* isOrdered= */ false);
-    convertsLists = true;
+  private void copyElement(ByteWriter output, int depth, int argumentIndex) {
+    copyPart(output, depth, declaredType == null ? null : declaredType.getArgument(argumentIndex));
+  }
+
+  private void copyPart(ByteWriter output, int depth, @Nullable ValueType partType) {
+    ValueType containerType = declaredType;
+    declaredType = partType;
+    copyValue(output, depth + 1);
+    declaredType = containerType;
   }
 
   private void copyMembers(ByteWriter output, int depth) {
@@ -160,7 +176,7 @@ public final class CanonicalValues {
       if (id == StructMembers.OBJECT_ID_MEMBER) {
         Members.skipValue(reader);
       } else {
-        copyValue(output.writeInt(id), depth + 1);
+        copyPart(output.writeInt(id), depth, typesByMemberId.get(id));
         copiedCount++;
       }
     }
@@ -175,7 +191,7 @@ public final class CanonicalValues {
     List<byte[]> entries = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       for (int part = 0; part < valuesPerEntry; part++) {
-        copyValue(output, depth + 1);
+        copyElement(output, depth, part);
       }
       entries.add(Arrays.copyOfRange(output.getBuffer(), start, output.getSize()));
       output.truncate(start);

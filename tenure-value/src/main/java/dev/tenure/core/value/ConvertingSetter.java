@@ -95,9 +95,18 @@ record ConvertingSetter(Method method, UnaryOperator<Object> conversion, boolean
     } else if (!parameterType.getArgument(0).equals(elementType)) {
       return null;
     } else if (parameterClass == Set.class) {
-      return value -> new LinkedHashSet<>((Collection<?>) value);
+      return value -> createSet((Collection<?>) value);
     }
     return parameterClass == List.class ? value -> new ArrayList<>((Collection<?>) value) : null;
+  }
+
+  private static Object createSet(Collection<?> elements) {
+    Set<?> set = new LinkedHashSet<>(elements);
+    if (set.size() < elements.size()) {
+      throw new InvalidValueException(
+          "a list repeats an element, which its setter's Set would drop; give the setter the type of its field");
+    }
+    return set;
   }
 
   private static Object createArray(Class<?> componentClass, Collection<?> elements) {

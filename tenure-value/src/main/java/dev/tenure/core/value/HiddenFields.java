@@ -4,10 +4,8 @@ import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -48,12 +46,8 @@ public final class HiddenFields {
     return fields.isEmpty();
   }
 
-  /** Returns the fields of delegates. Of fields with one name, it has that of the superclass. */
   List<Field> listDelegateFields() {
-    Set<String> names = new HashSet<>();
-    return fields.reversed().stream()
-        .filter(field -> field.getName().startsWith("$$delegate_") && names.add(field.getName()))
-        .toList();
+    return fields.stream().filter(field -> field.getName().startsWith("$$delegate_")).toList();
   }
 
   /** Returns whether no constructor has a parameter that these fields could capture. */

@@ -9,6 +9,7 @@ import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -254,6 +255,8 @@ final class InputConstructor {
     for (StructMembers.Member member : struct.listMembers()) {
       byte[] expected = expectedValues[member.index()];
       if (expected != null
+          && !(convertingSetters[member.index()] != null
+              && isSameDecimal(values[member.index()], member.field().get(object)))
           && !Arrays.equals(
               expected, encodeCanonically(member, member.field().get(object), resolver))) {
         throw new InvalidValueException(
@@ -267,6 +270,13 @@ final class InputConstructor {
       }
     }
     return object;
+  }
+
+  /** A setter that takes a {@code double} cannot keep the scale of its input. */
+  private static boolean isSameDecimal(@Nullable Object input, @Nullable Object result) {
+    return input instanceof BigDecimal first
+        && result instanceof BigDecimal second
+        && first.compareTo(second) == 0;
   }
 
   private static byte[] encodeCanonically(

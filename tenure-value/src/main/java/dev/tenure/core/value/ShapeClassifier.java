@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -38,6 +39,9 @@ public final class ShapeClassifier {
   private static final Class<?> LIFO_QUEUE_CLASS =
       Collections.asLifoQueue(new ArrayDeque<>()).getClass();
   private static final Class<?> ARRAY_VIEW_CLASS = Arrays.asList(1, 2).getClass();
+
+  /** A sorted map's {@code sequencedKeySet()}, which uses the comparator and does not show it. */
+  private static final Class<?> KEY_VIEW_CLASS = new TreeMap<>().sequencedKeySet().getClass();
 
   /** The classes whose nested views have no order. {@code Map.of} uses those of the last. */
   private static final Set<Class<?>> HASH_TABLES =
@@ -252,6 +256,12 @@ public final class ShapeClassifier {
       case SortedSet<?> set ->
           ContainerShape.ofComparator(
               Implementation.TREE, SortedResults.resolveComparator(set.comparator()));
+      case Set<?> keys
+          when KEY_VIEW_CLASS.isInstance(keys)
+              && rootShape != null
+              && rootShape.implementation() == Implementation.TREE ->
+          ContainerShape.ofComparator(
+              Implementation.TREE, orientComparator(keys, rootShape.comparator()));
       case Object other when other instanceof Map || other instanceof Set ->
           (isUnordered ? Implementation.HASH : Implementation.INSERTION_ORDER).getShape();
       case List<?> unused ->
@@ -260,6 +270,17 @@ public final class ShapeClassifier {
       case Deque<?> unused2 -> Implementation.ARRAY_DEQUE.getShape();
       default -> Implementation.ARRAY_LIST.getShape();
     };
+  }
+
+  /** Returns {@code comparator} or its reverse, whichever has the order of {@code keys}. */
+  @SuppressWarnings({"unchecked", "rawtypes"}) // The keys come from a map with that comparator.
+  private static @Nullable Comparator<?> orientComparator(
+      Set<?> keys, @Nullable Comparator comparator) {
+    Comparator reversed = Collections.reverseOrder(comparator);
+    List<?> firstKeys = keys.stream().limit(2).toList();
+    return firstKeys.size() == 2 && reversed.compare(firstKeys.get(0), firstKeys.get(1)) < 0
+        ? reversed
+        : comparator;
   }
 
   /** Returns null for a view with rules of its own, such as the bounds of a {@code headMap}. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The names and 32-bit ids under which classes, fields and methods are stored and sent. */
 public final class StoredNames {
@@ -57,7 +58,20 @@ public final class StoredNames {
   /** Returns the stored name of a field, record component or enum constant. */
   public static String getStoredName(Field field) {
     StoredAs storedAs = field.getAnnotation(StoredAs.class);
-    return storedAs == null ? field.getName() : storedAs.value();
+    if (storedAs != null) {
+      return storedAs.value();
+    }
+    // Kotlin numbers the fields of each class's delegates from 0.
+    return field.isSynthetic() && declaresField(field.getDeclaringClass().getSuperclass(), field)
+        ? getStoredName(field.getDeclaringClass()) + field.getName()
+        : field.getName();
+  }
+
+  private static boolean declaresField(@Nullable Class<?> type, Field field) {
+    return type != null
+        && (Arrays.stream(type.getDeclaredFields())
+                .anyMatch(other -> other.getName().equals(field.getName()))
+            || declaresField(type.getSuperclass(), field));
   }
 
   /** Returns the stored name of a method, or {@code new} for a constructor. */
