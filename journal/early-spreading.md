@@ -47,7 +47,7 @@ Each 50 ms adds the loop's CPU time, less 70% of the period, to an *excess*. Whi
 
 | case | what handles it |
 | --- | --- |
-| A slow machine, or costly visits | No rate appears in the rule |
+| A slow machine | The only rate in the rule is a floor of 1,000 visits a second |
 | A stall, and its backlog | The stall makes the excess negative, and it is reset only once the queue has gone |
 | A failover, and its backlog | The first second of a term does not count |
 | A starved machine | It has a queue, but too little CPU time |
@@ -73,3 +73,8 @@ The bound is now 100 a second, and a share reports at once when its uses would k
 ## What stands in the way
 - A move runs and validates twice, because its first plan holds no access. It also sends four messages to the hash shard of each context. No single cost was over a sixth of the source's profile.
 - A subtree's events wait for its whole move, and the largest course has a tenth of the load.
+
+## What went wrong: imports
+The first build (998a3aed) was run on real processes with `administration`, on 20 nodes. **Its import spread 8,206 contexts and split 22 counters,** and the audits then got 15,030 requests refused in 8 s.
+A batch of enrollments prepares every shard, so each shard had as many visits for each event as there are shards, and seemed hot. The old triggers had excluded that by their rates, which I had taken for a mere threshold of load.
+An event of over 16 contexts now counts like a large read, and fewer than 1,000 visits a second spread nothing.

@@ -76,7 +76,7 @@ public final class RelocationController {
 
   /** Reports a long read, which claims nothing, of {@code contextCount} contexts of this shard. */
   public void recordLargeRead(int contextCount) {
-    spreading.recordLargeRead(contextCount);
+    spreading.recordLargeEvent(contextCount);
   }
 
   /** Reports each {@code context} that a local read has used. */

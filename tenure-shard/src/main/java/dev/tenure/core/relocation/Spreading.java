@@ -49,10 +49,17 @@ final class Spreading {
   /** With less, the loop's other shards or this one's own events are what saturates it. */
   private static final double MIN_SURPLUS_SHARE = 0.1;
 
+  /** A larger event, such as a batch or a report, would need many more shards after a spreading. */
+  private static final int MAX_VISIT_CONTEXTS = 16;
+
+  /** Fewer do not saturate the slowest loop, unless they are parts of large events. */
+  private static final int MIN_VISITS_PER_SECOND = 1_000;
+
   /** The periods since the loop last had time to spare, and the sample of their visits. */
   private final class Span {
     final VisitSample sample;
     final VisitorActivity visitors = new VisitorActivity();
+    final long startNs = scheduler.getNowNs();
     final long startVisitCount = visitCount;
     final long startOwnEventCount = ownEventCount;
     final long startLoopUseCount = nodeState.getUseCount();
@@ -63,6 +70,10 @@ final class Spreading {
 
     /** Returns the part of the loop's load that is visits beyond the ordinary ones, if any. */
     double computeSurplusShare() {
+      if ((double) (visitCount - startVisitCount) * 1e9
+          <= (double) MIN_VISITS_PER_SECOND * (double) (scheduler.getNowNs() - startNs)) {
+        return 0;
+      }
       // A backlog slows this shard's own events more than its visits, so they are a lower bound.
       long eventCount =
           Math.max(ownEventCount - startOwnEventCount, visitors.getMedianAttemptCount());
@@ -103,6 +114,10 @@ final class Spreading {
   }
 
   void recordPrepare(AttemptId attempt, List<ContextClaims> contexts) {
+    if (contexts.size() > MAX_VISIT_CONTEXTS) {
+      recordLargeEvent(contexts.size());
+      return;
+    }
     if (span != null) {
       span.visitors.recordAttempt(attempt);
       if (!span.sample.isComplete()) {
@@ -117,7 +132,9 @@ final class Spreading {
   void recordPlan(List<ContextClaims> contexts) {
     // A plan is in ownership order, so its system contexts come first.
     int size = contexts.size();
-    if (size > 0
+    if (size > MAX_VISIT_CONTEXTS) {
+      recordLargeEvent(size);
+    } else if (size > 0
         && contexts.getLast().shard() == leader.getShard()
         && (size == 1 || contexts.get(size - 2).context().isSystem())) {
       recordSingleContext(contexts.getLast().context());
@@ -126,10 +143,8 @@ final class Spreading {
     }
   }
 
-  /**
-   * Counts a read of {@code contextCount} local contexts once for each shard that it would need.
-   */
-  void recordLargeRead(int contextCount) {
+  /** Counts an event of {@code contextCount} contexts once for each shard that it would need. */
+  void recordLargeEvent(int contextCount) {
     ownEventCount += Math.min(contextCount, leader.getLinks().getShardCount());
   }
 
@@ -195,7 +210,7 @@ final class Spreading {
       endSpan();
     } else if (span == null) {
       span = new Span(VisitSample.MAX_SIZE);
-    } else if (excessNs >= MAX_EXCESS_NS && span.sample.isSufficient()) {
+    } else if (excessNs >= MAX_EXCESS_NS) {
       // The smaller the gain, the longer the overload must last.
       double surplusShare = span.computeSurplusShare();
       if (surplusShare >= MIN_SURPLUS_SHARE) {

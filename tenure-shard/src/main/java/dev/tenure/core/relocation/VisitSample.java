@@ -22,9 +22,6 @@ final class VisitSample {
   /** A context is common if one in this many visits needs it. */
   private static final int MAX_VISITS_PER_COMMON_USE = 4;
 
-  /** Fewer visits do not show which contexts are common. */
-  private static final int MIN_SIZE = 256;
-
   /** The move of a larger context would stop the shard for too long. */
   private static final int MAX_CONTEXT_BYTES = 1 << 20;
 
@@ -48,10 +45,6 @@ final class VisitSample {
 
   boolean isComplete() {
     return visitCount == size;
-  }
-
-  boolean isSufficient() {
-    return visitCount >= MIN_SIZE;
   }
 
   void addVisit(List<ContextClaims> contexts) {

@@ -242,6 +242,26 @@ class SpreadingTest {
     branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
   }
 
+  /** An import does this to every shard at once. */
+  @Test
+  void overloadByBatchesSpreadsNothing() {
+    createTree(2 * NODE_COUNT, /* visitorCount= */ 11, /* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5));
+
+    sendEvents(
+        /* eventsPerMs= */ 2,
+        2_000,
+        index -> {
+          List<TreeNode> batch = new ArrayList<>();
+          batch.add(asContext(visitors.get(index % visitors.size())));
+          branches.subList(0, BRANCH_COUNT / 2).forEach(branch -> batch.add(asContext(branch)));
+          return client.submit(root, TreeNode::incrementAll, batch);
+        });
+
+    assertThat(cluster.getCounters())
+        .doesNotContainKeys("relocation.spread_contexts", "shares.splits");
+  }
+
   @Test
   void rarelyUsedSubtreesStayAwayWhileTheirLoadLasts() {
     createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);

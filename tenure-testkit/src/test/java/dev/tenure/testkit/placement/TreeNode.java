@@ -33,6 +33,11 @@ public class TreeNode {
     second.incrementCount();
   }
 
+  /** Runs on the shard of the first of {@code nodes}. */
+  public void incrementAll(List<TreeNode> nodes) {
+    nodes.forEach(TreeNode::incrementCount);
+  }
+
   public int sumCounts() {
     int sum = count;
     for (TreeNode child : children) {
