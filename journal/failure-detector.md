@@ -45,9 +45,27 @@ Simulated, one seed. Six nodes, 200 counters, one client, 20 s of load, and no f
 
 With six slow nodes no leader changes. In the first two rows the slow node's queue exceeds 5 s, so that it sends nothing for that long, and its healthy followers replace it.
 Part of the gain is that a leader sends no entries to a follower that has not replied for 600 ms, which the busy notices had prevented. A slow node received a quarter of the replication messages.
+It falls behind in exchange. With the simulator's cache of 8 KiB it then needed 100 to 260 snapshots, where it had needed none. A real cache is eight times the window, so that should change little there; it was not measured.
+With the clients on the detector too (6e64b5ae), the fourth and fifth rows had no unknown outcome, and 4,406 and 2,950 commits instead of 1,712 and 1,159. The last row still had 360.
 
 In `ElectionTest`, nodes whose messages take 700 ms each lost their leader before, and keep it. Failover is unchanged: those tests still bound a crash by 500 ms and a one-way cut by 700 ms.
 Safety depends on none of this: confirmations count rounds, and the rule for old disks counts replies.
+
+Real processes on a busy machine, single runs. Times are in ms.
+
+| test | result |
+| --- | --- |
+| `chaos`, 3 nodes of 7 loops, faults of 5 s: the slowest request | pause 485, kill 534, partition 435, inbound only 677, outbound only 405. None refused or unknown |
+| One or two of three nodes upgraded from 3c12e536, and ten pauses: the longest time for two commits | 412 to 911 for an old client, and 382 to 921 for a new one, at a load average of 80. One pause hit no leader |
+| `chaos`, three overloads of 3 nodes on 4 cores, before and after Raft used the detector | No election in either. 2,258, 5,091 and 7,932 commits a second before, and 2,480, 4,677 and 6,914 after |
+
+So no real run here showed a gain for Raft, and one run cannot tell whether the lower rates are a cost. The unasked keepalives were not measured with 1,000 real clients.
+
+## Pacing is not why a request takes more than its round trips
+On 18 machines at 20,000/s, the typical request took 21 ms at a median round trip of 2.8 ms. **Wrong guess:** that the write and iteration pacers add the difference.
+In that run's samples the median write interval was 0 on 17 servers, and 0.25 ms on the hot one. The median wait for a core was under 0.3 ms on 14, which keeps an iteration's minimum at 0.5 ms or less.
+But round trips are skewed, and a sum of several tends to the sum of their means. Those were 3.1 to 6.8 ms for the servers that were not starved, and 4.2 and 11.3 ms for the two senders, against medians of 1.8 to 5, 2.8 and 9.3.
+A sender's, two between servers and a sync come to about 17 ms. Nothing was changed.
 
 ## What could not be deleted
 - **The extension of timeouts.** Full collections stop a whole process, its I/O thread too, for 400 to 800 ms [on all nodes at once](transport-cost.md#a-burst-cost-a-leader-its-majority). It starts from a lateness of 100 ms instead of 50, so that ordinary steal does not slow a failover.
