@@ -18,6 +18,12 @@ final class WaitPolicy {
   /** Own units are held across a round trip once this many plans were stale in them. */
   private static final int MAX_PLANS_STALE_IN_OWN_UNITS = 3;
 
+  /**
+   * They are also held once the attempt has given up other access this often while it waited for
+   * them.
+   */
+  private static final int MAX_YIELDS_FOR_OWN_UNITS = 2;
+
   /** After this many turns, an attempt keeps its own shard's earlier contexts while it waits. */
   private static final int MAX_TURNS = 16;
 
@@ -26,6 +32,7 @@ final class WaitPolicy {
   private boolean hasLostOwnUnits;
   private boolean isStalePlanExpected;
   private int ownStalePlanCount;
+  private int ownYieldCount;
   private int turnCount;
   private int stuckCount;
   private long lastProgressNs;
@@ -99,7 +106,15 @@ final class WaitPolicy {
   /** If each change of its own units changes the other parts, taking them last never succeeds. */
   void recordPlanStaleInOwnUnits() {
     isStalePlanExpected = false;
-    holdsOwnUnitsUntilWait = ++ownStalePlanCount >= MAX_PLANS_STALE_IN_OWN_UNITS;
+    holdsOwnUnitsUntilWait |= ++ownStalePlanCount >= MAX_PLANS_STALE_IN_OWN_UNITS;
+  }
+
+  /**
+   * Records a yield during a wait for own units. Taken last, they would be lost again while it asks
+   * for what it has given up, and its earlier contexts would stay blocked throughout.
+   */
+  void recordYieldForOwnUnits() {
+    holdsOwnUnitsUntilWait |= ++ownYieldCount >= MAX_YIELDS_FOR_OWN_UNITS;
   }
 
   /** Returns whether its own units have changed during two round trips. */

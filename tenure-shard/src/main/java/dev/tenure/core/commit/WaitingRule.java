@@ -109,6 +109,9 @@ final class WaitingRule {
     } else if (mustYield()) {
       leader.incrementCounter("coordinator.ordered_waits");
       scope = Scope.UP_TO_FRONTIER;
+      if (findFrontier() == parts.local) {
+        waitPolicy.recordYieldForOwnUnits();
+      }
       attempt.listener.onYield();
       attempt.advanceAttempt();
     }

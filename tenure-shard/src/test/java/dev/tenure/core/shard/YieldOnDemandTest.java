@@ -125,8 +125,22 @@ class YieldOnDemandTest {
 
   @Test
   void writerThatKeepsYieldingIsAdmittedExclusively() {
-    cluster.delayMessages(3, 0, ShardMessage.Commit.class, 10);
-    cluster.delayMessages(4, 2, ShardMessage.Commit.class, 10);
+    runWriterAmongHolders(/* holdMs= */ 30);
+
+    assertThat(cluster.getCount("event.escalations")).isOne();
+  }
+
+  @Test
+  void writerThatHasYieldedForItsOwnUnitsKeepsThemForARoundTrip() {
+    runWriterAmongHolders(/* holdMs= */ 10);
+
+    assertThat(cluster.getCount("event.escalations")).isZero();
+  }
+
+  /** Commits a writer of two contexts, each of which others keep holding for {@code holdMs}. */
+  private void runWriterAmongHolders(int holdMs) {
+    cluster.delayMessages(3, 0, ShardMessage.Commit.class, holdMs);
+    cluster.delayMessages(4, 2, ShardMessage.Commit.class, holdMs);
     Call writer = cluster.createCall(0, run -> addOne(run, own) + addOne(run, member));
     List<Call> ownWriters = new ArrayList<>();
     List<Call> memberWriters = new ArrayList<>();
@@ -141,7 +155,6 @@ class YieldOnDemandTest {
 
     assertThat(writer.replies).hasSize(1);
     writer.awaitResult();
-    assertThat(cluster.getCount("event.escalations")).isOne();
   }
 
   @Test
