@@ -44,6 +44,24 @@ class EventLoopTest {
   }
 
   @Test
+  void inputDelayCountsFromThePostingAndOnlyWithinInput() throws InterruptedException {
+    long busyNs = 20_000_000;
+    loop.execute(() -> {
+      loop.executeAsInput(() -> {
+        events.add(loop.getInputDelayNs() >= busyNs);
+        loop.execute(() -> events.add(loop.getInputDelayNs()));
+      });
+      long startNs = loop.getNowNs();
+      while (loop.getNowNs() - startNs < busyNs) {
+        Thread.onSpinWait();
+      }
+    });
+
+    assertThat(takeNext(events)).isEqualTo(true);
+    assertThat(takeNext(events)).isEqualTo(0L);
+  }
+
+  @Test
   void flushesBetweenTheSlicesOfALongInput() throws InterruptedException {
     loop.execute(() -> {
       loop.executeAsInput(() -> {

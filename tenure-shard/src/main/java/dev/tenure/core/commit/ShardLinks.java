@@ -13,7 +13,6 @@ import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.routing.ShardRouter;
 import dev.tenure.core.unit.ShardLayout;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -206,11 +205,6 @@ public final class ShardLinks {
    */
   boolean acceptsOnePhase(int shard) {
     return getLink(shard).prefersOnePhase && getLeaderTerm(shard) != 0 && isAnswering(shard);
-  }
-
-  /** Returns how many shards have last reported a busy loop, by asking for one-phase commits. */
-  public long countBusyShards() {
-    return Arrays.stream(links).filter(link -> link != null && link.prefersOnePhase).count();
   }
 
   public void forgetLeaderTerm(int shard) {

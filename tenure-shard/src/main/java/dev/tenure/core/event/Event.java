@@ -17,6 +17,8 @@ import dev.tenure.core.run.RunResult;
 import dev.tenure.core.unit.ContextClaims;
 import dev.tenure.core.unit.ContextKey;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +158,11 @@ final class Event implements AttemptListener, RunningEvent {
   @Override
   public int findDeferringShard() {
     return state == EventState.DEFERRED && deferral != null ? deferral.getShard() : -1;
+  }
+
+  @Override
+  public void setResumeCondition(BooleanSupplier tryResume) {
+    Objects.requireNonNull(deferral).setResumeCondition(tryResume);
   }
 
   /** Returns whether the next run is the first, which may become one of the {@link LocalReads}. */

@@ -4,6 +4,7 @@ import dev.tenure.core.commit.LeaderTerm;
 import dev.tenure.core.commit.Plan;
 import dev.tenure.core.commit.ShardLinks;
 import dev.tenure.core.flow.SendWindow;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Delays an event's first prepare while a shard has too many that are unanswered. */
@@ -12,6 +13,7 @@ final class PrepareDeferral implements SendWindow.Waiter {
   private final Event event;
   private final int shard;
   private final long deferredNs;
+  private BooleanSupplier resumeCondition = () -> true;
 
   private PrepareDeferral(LeaderTerm leader, Event event, int shard) {
     this.leader = leader;
@@ -42,6 +44,15 @@ final class PrepareDeferral implements SendWindow.Waiter {
     } else {
       event.refuseEvent(leader.getLinks().createBacklogRefusal(shard));
     }
+  }
+
+  void setResumeCondition(BooleanSupplier condition) {
+    resumeCondition = condition;
+  }
+
+  @Override
+  public boolean tryResume() {
+    return resumeCondition.getAsBoolean();
   }
 
   @Override

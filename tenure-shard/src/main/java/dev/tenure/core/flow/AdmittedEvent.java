@@ -2,6 +2,7 @@ package dev.tenure.core.flow;
 
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.unit.ContextKey;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An event that an {@link AdmissionQueue} has started. */
@@ -25,6 +26,12 @@ public interface AdmittedEvent {
 
   /** Returns the shard for whose {@link SendWindow} the event waits, or -1. */
   int findDeferringShard();
+
+  /**
+   * Keeps the event, which waits for a {@link SendWindow}, from resuming until {@code tryResume}
+   * returns true.
+   */
+  void setResumeCondition(BooleanSupplier tryResume);
 
   /** Refuses the event, unless it is decided or has ended. */
   void refuseEvent(Refusal refusal);

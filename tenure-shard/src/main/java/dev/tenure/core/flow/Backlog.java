@@ -91,6 +91,10 @@ final class Backlog<T> {
     return removed;
   }
 
+  T getFirst() {
+    return queue.getFirst().element();
+  }
+
   T removeFirst(long nowNs) {
     lastServedNs = Math.max(lastServedNs, nowNs - MAX_SERVICE_GAP_NS);
     recordService(nowNs);

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An event that waits for access, here or after a hand-down, keeps its slot, since its
  * replacement might only wait too. It leaves the window, and runs on, only if it would keep
  * unrelated events from starting. One that waits for a silent or a slow shard is <em>parked</em>:
- * it leaves, and counts only against memory and the bound on queued events.
+ * it leaves, and counts only against memory and the bound on queued events. If it waits for a
+ * {@link SendWindow}, it returns when it resumes.
  */
 final class EventWindow {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
@@ -41,8 +42,8 @@ final class EventWindow {
 
   /** One started event. */
   static final class Slot {
-    private final long sequence;
-    private final long startedNs;
+    private long sequence;
+    private long startedNs;
     private boolean isRunning = true;
     private boolean isParked;
     private @Nullable AdmittedEvent event;
@@ -191,7 +192,7 @@ final class EventWindow {
       Stall stall = event == null ? slot.handedTo : event.findStall();
       ContextKey awaited = findAwaitedContext(slot);
       boolean isBlocking;
-      if (deferringShard >= 0 && canParkDeferredEvent(deferringShard)) {
+      if (deferringShard >= 0 && canParkDeferredEvent(deferringShard, nowNs)) {
         stall = Stall.ofSilentShard(deferringShard);
         isBlocking = true;
       } else if (stall == null) {
@@ -211,6 +212,9 @@ final class EventWindow {
       if (isBlocking || nowNs - slot.startedNs > LIMITS.maxSlotNs()) {
         slots.remove(slot);
         if (event != null && stall != null) {
+          if (deferringShard >= 0) {
+            event.setResumeCondition(() -> tryUnparkEvent(slot));
+          }
           boundStalledEvents(slot, event, stall);
         }
       }
@@ -218,9 +222,12 @@ final class EventWindow {
     return slots.size() < initialSize;
   }
 
-  /** A loop that is overloaded itself has no time to plan events that would only wait. */
-  private boolean canParkDeferredEvent(int shard) {
+  /**
+   * A shard that thrashes, or whose loop is overloaded, must start no more events that would wait.
+   */
+  private boolean canParkDeferredEvent(int shard, long nowNs) {
     return host.isShardBacklogged(shard)
+        && nowNs >= thrashingUntilNs
         && !host.getTicker().wasLatelyQueueing()
         && !isMemoryScarce();
   }
@@ -268,6 +275,27 @@ final class EventWindow {
     }
   }
 
+  /**
+   * Returns a deferred event to the window, since it may next wait for access. It needs a free slot
+   * only while the window thrashes.
+   */
+  private boolean tryUnparkEvent(Slot slot) {
+    if (!slot.isRunning || !slot.isParked) {
+      return true;
+    }
+    long nowNs = host.getTicker().getNowNs();
+    // The deferred events in the window are behind this one.
+    if (nowNs < thrashingUntilNs && slots.size() - countDeferredEvents() >= capacity) {
+      return false;
+    }
+    slot.isParked = false;
+    parkedCount--;
+    slot.sequence = ++startedCount;
+    slot.startedNs = nowNs;
+    slots.add(slot);
+    return true;
+  }
+
   private int countEvictedEvents() {
     return runningCount - parkedCount - slots.size();
   }
@@ -298,9 +326,15 @@ final class EventWindow {
     // Waits for a failed holder accumulate too, but the other events then still finish.
     long finishedYoungCount = startedCount - lastLateSequence - youngCount;
     boolean isShrunk = capacity < LIMITS.idleWindowEvents();
-    return contexts.size()
-            > Math.max(Math.sqrt(capacity), (double) slots.size() / EVENTS_PER_WAITER)
-        && (isShrunk || contexts.size() > finishedYoungCount);
+    return contexts.size() > Math.sqrt(capacity)
+        && (isShrunk || contexts.size() > finishedYoungCount)
+        && (long) contexts.size() * EVENTS_PER_WAITER > slots.size() - countDeferredEvents();
+  }
+
+  private long countDeferredEvents() {
+    return slots.stream()
+        .filter(slot -> slot.event != null && slot.event.findDeferringShard() >= 0)
+        .count();
   }
 
   /** This shard cannot see the waits of a handed-down event, so it assumes that it waits. */

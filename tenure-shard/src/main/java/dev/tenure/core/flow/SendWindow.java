@@ -20,6 +20,11 @@ public final class SendWindow {
 
   /** An event that waits for room in the window. */
   public interface Waiter {
+    /** Returns false if the event must wait although the window has room. */
+    default boolean tryResume() {
+      return true;
+    }
+
     /** The window has room, or else the event {@code isOverdue} and should be refused. */
     void onResumed(boolean isOverdue);
   }
@@ -33,6 +38,7 @@ public final class SendWindow {
   private int unansweredCount;
   private long lastSentNs;
   private boolean isResumeScheduled;
+  private boolean isRetryScheduled;
 
   public SendWindow(Scheduler scheduler, int shardCount) {
     this.scheduler = scheduler;
@@ -115,6 +121,10 @@ public final class SendWindow {
     if (--unansweredCount < 0) {
       throw new IllegalStateException("unansweredCount is " + unansweredCount);
     }
+    scheduleResume();
+  }
+
+  private void scheduleResume() {
     if (!backlog.isEmpty() && !isResumeScheduled) {
       isResumeScheduled = true;
       scheduler.runBeforeFlush(this::resumeDeferred);
@@ -128,7 +138,23 @@ public final class SendWindow {
       backlog.removeFirst(nowNs).onResumed(true);
     }
     while (!backlog.isEmpty() && !isFull()) {
+      if (!backlog.getFirst().tryResume()) {
+        scheduleRetry();
+        return;
+      }
       backlog.removeFirst(nowNs).onResumed(false);
+    }
+  }
+
+  private void scheduleRetry() {
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      scheduler.schedule(
+          LIMITS.tickIntervalNs(),
+          () -> {
+            isRetryScheduled = false;
+            scheduleResume();
+          });
     }
   }
 }

@@ -36,6 +36,10 @@ public final class Ticker {
     this.onTick = onTick;
   }
 
+  long getNowNs() {
+    return scheduler.getNowNs();
+  }
+
   public void requestTick() {
     if (!isScheduled) {
       isScheduled = true;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -21,12 +22,15 @@ class EventWindowTest {
   private static final TestEvent RUNNING = new TestEvent(null, false);
   private static final TestEvent DECIDED = new TestEvent(null, true);
   private static final TestEvent SILENT = new TestEvent(Stall.ofSilentShard(1), false);
-  private static final TestEvent DEFERRED = new TestEvent(null, false, 1);
 
-  private record TestEvent(@Nullable Stall findStall, boolean isDecided, int deferringShard)
+  private record TestEvent(
+      @Nullable Stall findStall,
+      boolean isDecided,
+      int deferringShard,
+      List<BooleanSupplier> resumeConditions)
       implements AdmittedEvent {
     TestEvent(@Nullable Stall stall, boolean isDecided) {
-      this(stall, isDecided, -1);
+      this(stall, isDecided, -1, List.of());
     }
 
     @Override
@@ -45,11 +49,17 @@ class EventWindowTest {
     }
 
     @Override
+    public void setResumeCondition(BooleanSupplier tryResume) {
+      resumeConditions.add(tryResume);
+    }
+
+    @Override
     public void refuseEvent(Refusal refusal) {
       throw new AssertionError("unexpected " + refusal);
     }
   }
 
+  private final TestEvent deferred = new TestEvent(null, false, 1, new ArrayList<>());
   private boolean isLeaderLost;
   private boolean isLimiting;
   private long cpuNs;
@@ -183,7 +193,7 @@ class EventWindowTest {
   @Test
   void doesNotGrowWhileItsEventsWaitForAccessOrASendWindow() {
     isLimiting = true;
-    for (TestEvent waiter : List.of(createWaiter(0), DEFERRED)) {
+    for (TestEvent waiter : List.of(createWaiter(0), deferred)) {
       measureCapacity();
       startEvents(128, index -> index % 4 == 0 ? waiter : RUNNING);
       runTicks(1, 0, 0);
@@ -204,11 +214,25 @@ class EventWindowTest {
   @Test
   void thousandsOfEventsOfASilentOrSlowShardLeaveRoomForOthers() {
     for (int round = 0; round < 50; round++) {
-      assertThat(startEvents(128, index -> index % 2 == 0 ? SILENT : DEFERRED)).isEqualTo(128);
+      assertThat(startEvents(128, index -> index % 2 == 0 ? SILENT : deferred)).isEqualTo(128);
       window.evictEvents(clock.getNowNs());
     }
 
     assertThat(startEvents(Integer.MAX_VALUE, _ -> RUNNING)).isEqualTo(128);
+  }
+
+  @Test
+  void parkedEventDoesNotResumeWhileTheWindowThrashes() {
+    startEvents(1, _ -> deferred);
+    window.evictEvents(clock.getNowNs());
+    BooleanSupplier tryResume = deferred.resumeConditions().getFirst();
+    startEvents(128, EventWindowTest::createWaiter);
+    runTicks(10, 0, 0);
+    assertThat(tryResume.getAsBoolean()).isFalse();
+
+    slots.subList(1, slots.size()).forEach(slot -> window.removeSlot(slot, clock.getNowNs()));
+
+    assertThat(tryResume.getAsBoolean()).isTrue();
   }
 
   @Test

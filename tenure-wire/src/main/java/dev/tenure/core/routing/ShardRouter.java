@@ -87,14 +87,6 @@ public interface ShardRouter {
   }
 
   /**
-   * Returns how long the leader of {@code shard} has recently taken to answer a query, if that
-   * shows a backlog of messages at either end, or else 0. A late answer is then no sign of a loss.
-   */
-  default long getLagNs(int shard) {
-    return 0;
-  }
-
-  /**
    * Returns why a replica of {@code shard} has recently failed a handshake, or null if none has.
    */
   default @Nullable String describeHandshakeFailure(int shard) {
