@@ -31,6 +31,8 @@ A saturated loop's timers are late by its backlog, and any steal during that tim
 A late tick now counts only by how much longer the loop stood still than it worked. Six overloaded simulated nodes had 215 elections in 180 s without that, and 3 in 150 s with it.
 
 - A node with a mild fault keeps the shards that would make a peer busy or give it over twice its share, and takes such shards back. Its successors are chosen by load, and not in rotation.
+- That limit at first fought the ordinary shedding: the avoided node shed a shard to the full peer, which handed one back. Other seeds of its test showed it.
+- A severely degraded node that has no slot sheds the shards of others, which it can get before its own diagnosis.
 - A loop that is busy but not saturated needs up to ten samples to shed, instead of two. Five instead of two halved the changes of nine nodes whose capacity swings by 40%, from 100 to 51 in 150 s.
 
 ## Result

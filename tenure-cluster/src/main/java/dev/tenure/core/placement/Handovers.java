@@ -234,14 +234,12 @@ final class Handovers {
             && health.isAvailable(peer.address())
             && assignment.replicas().contains(peer.address())
             && peerLoad.sumWeights() < successorWeight
-            && (health.isMildlyAvoided(peer.address())
-                ? LoadRules.shouldShedToAvoidedLoop(
-                    load, own, LoadRules.countShare(self, map), peerLoad)
-                : isSettled(peer)
-                    && !health.isDegraded(peer.address())
-                    && LoadRules.shouldShed(load, isDisplaced, own, peerLoad))) {
+            && shouldShed(load, isDisplaced, peer, peerLoad, map)) {
           int idlePercent =
-              LoadRules.isUneven(load, isDisplaced, own, peerLoad) ? 0 : 100 - own.busyPercent();
+              health.isSeverelyDegraded(self)
+                      || LoadRules.isUneven(load, isDisplaced, own, peerLoad)
+                  ? 0
+                  : 100 - own.busyPercent();
           int sampleCount =
               Math.clamp(
                   idlePercent / IDLE_PERCENT_PER_SAMPLE,
@@ -256,6 +254,22 @@ final class Handovers {
       }
     }
     return null;
+  }
+
+  private boolean shouldShed(
+      ShardLoad load, boolean isDisplaced, PeerStatus peer, LoopLoad peerLoad, ClusterMap map) {
+    LoopLoad own = loads.getOwnLoad();
+    if (health.isMildlyAvoided(peer.address())) {
+      return LoadRules.shouldShedToAvoidedLoop(
+          load, own, LoadRules.countShare(self, map), peerLoad);
+    }
+    // A crowded peer would hand a shard back to a mildly avoided loop.
+    return isSettled(peer)
+        && !health.isDegraded(peer.address())
+        && !(health.isAvoided(self)
+            && LoadRules.isFull(peerLoad, LoadRules.countShare(peer.address(), map)))
+        && (LoadRules.shouldShed(load, isDisplaced, own, peerLoad)
+            || (isDisplaced && health.isSeverelyDegraded(self)));
   }
 
   /** A peer that has just started or recovered first gets its own shards, one at a time. */

@@ -107,6 +107,11 @@ final class HealthService {
     return verdict != null && verdict.isDegraded(getNowNs());
   }
 
+  boolean isSeverelyDegraded(Address node) {
+    Verdict verdict = table.findVerdict(node);
+    return verdict != null && verdict.isDegraded(getNowNs()) && !verdict.diagnosis().isMild();
+  }
+
   /** Returns whether {@code node} is avoided, but for a fault with which it could lead a little. */
   boolean isMildlyAvoided(Address node) {
     Verdict verdict = table.findVerdict(node);

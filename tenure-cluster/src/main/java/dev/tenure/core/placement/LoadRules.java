@@ -49,10 +49,15 @@ final class LoadRules {
             .count());
   }
 
+  /** Returns whether a further shard would crowd {@code loop}. */
+  static boolean isFull(LoopLoad loop, long share) {
+    return loop.shards().size() >= MAX_SHARE_RATIO * share;
+  }
+
   /** Returns whether {@code shard} is better off on {@code peer} than on a mildly avoided loop. */
   static boolean canRelieveAvoidedLoop(ShardLoad shard, LoopLoad peer, long peerShare) {
     return shard.isHot()
-        || (peer.shards().size() < MAX_SHARE_RATIO * peerShare
+        || (!isFull(peer, peerShare)
             && peer.predictBusyPercent(shard) < MIN_BUSY_PERCENT - MARGIN_PERCENT);
   }
 

@@ -238,9 +238,10 @@ class DegradedNodeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodeThatWaitsForCoresSparesTheLastOtherOneAThreefoldShare(boolean isAvoidedFirst) {
-    startLoad(12);
+  @CsvSource({"false, 1", "true, 1", "true, 3"})
+  void nodeThatWaitsForCoresSparesTheLastOtherOneAThreefoldShare(
+      boolean isAvoidedFirst, long seed) {
+    startLoad(12, seed);
     List<SimulatedNode> cell =
         cluster.getNodes().stream()
             .filter(
@@ -274,9 +275,11 @@ class DegradedNodeTest {
     assertThat(countEvents("placement.avoidances")).isEqualTo(2);
   }
 
-  @Test
-  void twoSlowNodesDoNotLeaveTheirWholeCellToTheThird() {
-    startLoad(12);
+  /** With seed 4, the second node is diagnosed only after the first has handed it a shard. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 4})
+  void twoSlowNodesDoNotLeaveTheirWholeCellToTheThird(long seed) {
+    startLoad(12, seed);
     List<SimulatedNode> cell =
         cluster.getNodes().stream()
             .filter(
