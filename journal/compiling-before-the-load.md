@@ -41,6 +41,9 @@ Nodes with `-Dtenure.warmUpEvents=0`, such as those of tests, compile nothing ea
 - **It ends when the compilers are done.** With two loops, 1,500 of a node's 4,100 C2 compilations were still queued after the last private event. They took another 5 to 8 s of CPU.
 - **The node gets no busy shard until then,** or until 45 s after it is ready.
 
+Nine nodes of two pinned cores ran 12,000/s, and a zone of three was killed for 10 s. With the cold nodes, the first shard's return had cost two seconds with a p99 of 1.1 s.
+With these rules and the paced return of leaders, the warm-up took 11 s beside the follower's work, and no second from the restart on had a p99 over 36 ms. The warm-up needs no lower priority for that.
+
 ## The paths of a busy node
 Under a step, nearly every node discarded the code of its prepares at the first one-phase commit, which only a busy loop asks for, and loaded the logger at its first slow event.
 One private node now always asks for one-phase commits, and the private nodes log events over 20 ms. On 3 nodes of 8 loops, in the first second of a step to 120,000/s, a node then discarded 24 methods instead of 51, and loaded 9 classes instead of 36.

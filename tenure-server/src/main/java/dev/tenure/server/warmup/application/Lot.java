@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A leaf context with a set whose size is bounded, and a list. */
+/** A leaf context with a set whose size is bounded, a list and a flag. */
 @Context
 public class Lot {
   /** The result of a small read. */
@@ -20,6 +20,7 @@ public class Lot {
   private final Set<String> buyerIds = new HashSet<>();
   private final List<String> notes = new ArrayList<>();
   private int capacity;
+  private boolean isOnSale = true;
 
   Lot(Offer offer, int capacity) {
     this.id = offer.lotId();
@@ -42,6 +43,7 @@ public class Lot {
       throw new IllegalArgumentException(id + " has more buyers than capacity " + newCapacity);
     }
     capacity = newCapacity;
+    isOnSale = newCapacity > 0;
   }
 
   public void addNote(String note) {
@@ -66,7 +68,7 @@ public class Lot {
   }
 
   void addBuyer(String customerId) {
-    if (buyerIds.size() >= capacity) {
+    if (!isOnSale || buyerIds.size() >= capacity) {
       throw new OrderException(OrderException.Reason.OUT_OF_STOCK);
     }
     buyerIds.add(customerId);
