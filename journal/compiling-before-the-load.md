@@ -48,6 +48,19 @@ With these rules and the paced return of leaders, the warm-up took 11 s beside t
 Under a step, nearly every node discarded the code of its prepares at the first one-phase commit, which only a busy loop asks for, and loaded the logger at its first slow event.
 One private node now always asks for one-phase commits, and the private nodes log events over 20 ms. On 3 nodes of 8 loops, in the first second of a step to 120,000/s, a node then discarded 24 methods instead of 51, and loaded 9 classes instead of 36.
 
+## The training recorded too few branches
+Nodes with several loops still discarded code for branches that the warm-up does take, such as those of a split counter. The training ran with the options of one loop, whose compiled code keeps all branches and profiles nothing.
+So a method's recorded profile ended at its 2,000th call, before the first burst or move. The node's own warm-up did not repair that, since a third of its compilations end after its last event.
+
+The training now speculates, so each new branch discards the code and enters the profile. Two clusters of 3 nodes of 2 loops ran at once, on 12 cores each, and stepped from idle to 40,000/s. Counts are for one node.
+
+| training | deoptimizations before the step; in its first second | C2 compilations in that second | CPU of the start and the warm-up, s | p99 in each half second, ms |
+| --- | --- | --- | --- | --- |
+| all branches | 939; 38 | 97 | 51 | 430, 394, 171, 32 |
+| **speculation** | 453; 7 | 77 | 41 | 82, 31, 25, 41 |
+
+The loops then used 4.0 cores against 4.2, so the fuller profile costs nothing later.
+
 ## What failed: keeping all branches more cheaply
 Trap limits of 0 keep every branch, but also switch off intrinsics. Without branch profiles, C2 should keep the branches and the intrinsics. CPU is from `scripts/compare-cost`; the other columns are for one of 3 nodes of 2 loops, in the first second of a step to 20,000/s.
 
