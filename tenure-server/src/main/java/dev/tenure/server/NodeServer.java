@@ -2,7 +2,6 @@ package dev.tenure.server;
 
 import dev.tenure.client.Connection;
 import dev.tenure.core.admin.AdminResult;
-import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.core.deployment.Application;
 import dev.tenure.core.deployment.CodeBundle;
 import dev.tenure.core.deployment.VersionedRunner;
@@ -193,18 +192,12 @@ public final class NodeServer implements Closeable {
             / threadIds.size();
   }
 
-  /** Returns how many requests the leaders of all loops have started. Waits for each loop. */
-  public long countStartedRequests() {
+  /** Returns the sum of the counter {@code name} over all loops. Waits for each loop. */
+  public long sumCounter(String name) {
     return servers.stream()
         .map(LoopServer::getStorage)
         .mapToLong(storage ->
-            storage
-                .loop()
-                .callAndWait(() ->
-                    storage
-                        .counters()
-                        .getCounter(RequestAdmission.STARTED_COUNTER_NAME)
-                        .getValue()))
+            storage.loop().callAndWait(() -> storage.counters().getCounter(name).getValue()))
         .sum();
   }
 

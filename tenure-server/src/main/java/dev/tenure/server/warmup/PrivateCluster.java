@@ -57,6 +57,7 @@ final class PrivateCluster implements Closeable {
   private static final String HOST = "127.0.0.1";
   private static final int NODE_COUNT = 3;
   private static final Duration FOUNDING_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration CACHE_WARMING_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final ProfileRequest PROFILE_REQUEST = new ProfileRequest(1_000, 20);
 
@@ -120,6 +121,15 @@ final class PrivateCluster implements Closeable {
     for (NodeServer server : servers) {
       server.runOnLeader(
           shard, leader -> leader.getEventCoordinator().getRelocation().forceSpreading(visitCount));
+    }
+  }
+
+  /** Waits until an idle node has warmed its cache, or for {@link #CACHE_WARMING_TIMEOUT}. */
+  void awaitWarmedCache() throws InterruptedException {
+    long startNs = System.nanoTime();
+    while (servers.stream().allMatch(server -> server.sumCounter("cache.warmed_contexts") == 0)
+        && System.nanoTime() - startNs < CACHE_WARMING_TIMEOUT.toNanos()) {
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 

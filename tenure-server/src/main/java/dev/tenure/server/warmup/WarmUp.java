@@ -1,6 +1,7 @@
 package dev.tenure.server.warmup;
 
 import dev.tenure.client.TenureClient;
+import dev.tenure.core.admission.RequestAdmission;
 import dev.tenure.server.NodeServer;
 import dev.tenure.server.jvm.CompilerQueue;
 import dev.tenure.server.monitor.HotReport;
@@ -64,7 +65,9 @@ public final class WarmUp {
     if (eventCount > 0) {
       IdleDetector detector =
           new IdleDetector(
-              System::nanoTime, server.createLoopCpuClock(), server::countStartedRequests);
+              System::nanoTime,
+              server.createLoopCpuClock(),
+              () -> server.sumCounter(RequestAdmission.STARTED_COUNTER_NAME));
       WarmUp warmUp = new WarmUp(eventCount, server.usesTls(), detector::isIdle);
       if (server.getLoopCount() == 1) {
         warmUp.clusterSize = PrivateCluster.Size.SMALL;

@@ -16,7 +16,6 @@ import dev.tenure.server.warmup.application.Offer;
 import dev.tenure.server.warmup.application.OrderException;
 import dev.tenure.server.warmup.application.Product;
 import dev.tenure.server.warmup.application.Warehouse;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,14 +59,6 @@ final class Workload {
   /** New customers keep the caches missing, and each batch is a bulk import. */
   private static final int NEW_CUSTOMERS_PER_BATCH = 60;
 
-  /**
-   * Before this batch, the nodes are idle and so warm their caches. The first of those messages
-   * would otherwise discard the compiled code that dispatches all others.
-   */
-  private static final int IDLE_BATCH_NUMBER = 9;
-
-  private static final Duration IDLE_DURATION = Duration.ofMillis(600);
-
   private enum BatchKind {
     MIXED,
 
@@ -110,6 +101,9 @@ final class Workload {
   private static final int MAX_SPREAD_ORDER_COUNT = 1_000_000;
   private static final int SPREADING_SAMPLE_SIZE = 64;
 
+  /** An audit of the spread products reads snapshots of several shards. */
+  private static final int SPREAD_EVENTS_PER_AUDIT = 32;
+
   /** So few shards order there that each reads the budget often enough for a standing copy. */
   private static final int SPREAD_CUSTOMER_SHARD_COUNT = 4;
 
@@ -150,10 +144,10 @@ final class Workload {
     BatchKind kind = BATCH_KINDS.get(batchCount++ % BATCH_KINDS.size());
     if (kind == BatchKind.SALES) {
       sales.startRound();
-    } else if (batchCount == IDLE_BATCH_NUMBER) {
-      Thread.sleep(IDLE_DURATION);
-    }
-    if (kind == BatchKind.SPREADING) {
+    } else if (kind == BatchKind.RACE) {
+      // The first message of cache warming would otherwise discard the compiled code of all others.
+      cluster.awaitWarmedCache();
+    } else if (kind == BatchKind.SPREADING) {
       cluster.forceSpreading(client.getHashShard(SPREAD_WAREHOUSE), SPREADING_SAMPLE_SIZE);
     }
     int concurrency = kind == BatchKind.BURST ? eventCount : random.nextInt(2, MAX_CONCURRENCY + 1);
@@ -177,7 +171,8 @@ final class Workload {
     client.call(COMPANY, Company::addWarehouse, asContext(warehouse));
     List<CompletableFuture<Outcome<Void>>> outcomes = new ArrayList<>();
     // The audit of a larger warehouse reads a snapshot behind a gate, and any other takes access.
-    int productCount = PRODUCTS_PER_WAREHOUSE * (warehouseIndex % 4 == 0 ? 2 : 1);
+    boolean isLarge = warehouseIndex % 4 == 0 || warehouseIndex == SPREAD_WAREHOUSE_INDEX;
+    int productCount = PRODUCTS_PER_WAREHOUSE * (isLarge ? 2 : 1);
     for (int index = 0; index < productCount; index++) {
       String productId = getProductId(warehouseIndex, index);
       Offer.Size size = new Offer.Size(index, 40 * index, index / 4.0, index % 2 == 0);
@@ -239,7 +234,10 @@ final class Workload {
     };
   }
 
-  private CompletableFuture<Outcome<Integer>> submitSpreadEvent() {
+  private CompletableFuture<? extends Outcome<?>> submitSpreadEvent() {
+    if (random.nextInt(SPREAD_EVENTS_PER_AUDIT) == 0) {
+      return client.submit(SPREAD_WAREHOUSE, Warehouse::auditSales);
+    }
     int customerIndex = spreadCustomerIndexes.get(random.nextInt(spreadCustomerIndexes.size()));
     Order order = new Order(customerIndex, chooseLot(SPREAD_WAREHOUSE_INDEX));
     return spreadOrders.isEmpty() || random.nextBoolean()

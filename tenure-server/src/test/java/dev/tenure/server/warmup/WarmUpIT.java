@@ -113,6 +113,8 @@ class WarmUpIT {
                 List.of(
                     "coordinator.adopted_grants",
                     "coordinator.one_phase_commits",
+                    "cache.warmed_contexts",
+                    "read.cuts",
                     "gate.closings",
                     "event.large_plans",
                     "shares.uses",
