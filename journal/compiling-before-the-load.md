@@ -61,6 +61,10 @@ The training now speculates, so each new branch discards the code and enters the
 
 The loops then used 4.0 cores against 4.2, so the fuller profile costs nothing later.
 
+The same logs showed that the warm-up's idle time had never run since a kind of batch was added before it. The first page of cache warming then discarded the two largest methods of the commit protocol on every node, and C2 compiled them again during the step.
+The warm-up now waits until a private node has warmed its cache, and audits a spread subtree. `WarmUpIT` checks the counters of both.
+A plan of over 2,048 contexts, as in an import, discards three more methods. One such event in the warm-up missed its deadline on cold code and a busy machine, so it was left out.
+
 ## What failed: keeping all branches more cheaply
 Trap limits of 0 keep every branch, but also switch off intrinsics. Without branch profiles, C2 should keep the branches and the intrinsics. CPU is from `scripts/compare-cost`; the other columns are for one of 3 nodes of 2 loops, in the first second of a step to 20,000/s.
 
