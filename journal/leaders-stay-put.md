@@ -31,7 +31,7 @@ A saturated loop's timers are late by its backlog, and any steal during that tim
 A late tick now counts only by how much longer the loop stood still than it worked. Six overloaded simulated nodes had 215 elections in 180 s without that, and 3 in 150 s with it.
 
 - A node with a mild fault keeps the shards that would make a peer busy or give it over twice its share, and takes such shards back. Its successors are chosen by load, and not in rotation.
-- That limit at first fought the ordinary shedding: the avoided node shed a shard to the full peer, which handed one back. Other seeds of its test showed it.
+- That limit at first fought the ordinary shedding: the avoided node shed a shard to the full peer, which handed one back. Other seeds of its test showed it. Ten machines then showed a cycle through all three replicas, so no shed crowds a peer while any replica is mildly avoided.
 - A severely degraded node that has no slot sheds the shards of others, which it can get before its own diagnosis.
 - A loop that is busy but not saturated needs up to ten samples to shed, instead of two. Five instead of two halved the changes of nine nodes whose capacity swings by 40%, from 100 to 51 in 150 s.
 
@@ -49,6 +49,9 @@ A node that then lost 70% of its CPU led nothing 3 s later, as before.
 
 **The target of one change a minute is missed** while the history fills: a cluster pays for its first avoidances and their ends, and then for one whenever the peaks have decayed, which halve in 5 minutes. Busy nodes with swinging capacity also keep shedding, which spares them refusals.
 Avoidance does help, so less of it costs: the typical second's p99 is 10 to 15% higher.
+
+Between machines, 18 had 5 elections in 65 s. Ten had 38 in 100 s, on a ladder to overload in which one machine lost 2.8 cores. Two avoided machines left others with twice their share, and those saturated first.
+Busy shards are exempt from the limits for a mild fault, and that was kept: a machine with a steal of 2 cores that led its share had a mean of 442 ms, against 139 on one with six shards.
 
 ## A handover
 Simulated at 1,500 requests/s, the slowest request of a second with a handover took 16 to 26 ms at a round trip of 2 ms, against 17 to 22 without. At 25 ms it took 240 to 300, against 95: seven round trips, for the election, the first entry, the search and the repeated attempt.

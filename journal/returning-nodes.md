@@ -18,7 +18,7 @@ These are single runs, on loopback and without a history check. Nothing was refu
 72 snapshots refused nothing, and six leaders that reached one cold node together refused 1,531. They came together because the stagger of returns ran from the node's first heartbeat, so all were overdue when it became able to lead.
 
 ## The rules
-- **A loop under load reports that it is not ready** while its process warms up or one of its replicas lags. It reports a CPU share of 0, which a node of version 8 also takes for a reason to give it nothing. So no message has changed.
+- **A loop reports that it is not ready** while its process warms up or one of its replicas lags, and peers under load respect that. It reports a CPU share of 0, which a node of version 8 also takes for a reason to give it nothing. So no message has changed.
 - **A shard's wait counts only the samples that favor its return,** and falls back with the others. The returns are then staggered however late the node is ready. This replaced a due time and a retry interval for each shard.
 - **One shard at a time catches up each peer of a loop** (`CatchUpQueue`). A loop that leads 12 shards read 48 chunks in an iteration, and now reads 4. The queue is for each peer, so a slow one delays no other, and a shard that needs the peer for its majority does not wait.
 - **Entries come from the disk while they are smaller than a snapshot.** The spool that follows a snapshot also serves an absent follower, up to the size of the leader's last snapshot. That costs at most twice the better choice.
@@ -37,6 +37,10 @@ These are single runs, on loopback and without a history check. Nothing was refu
   It gains where the data is larger than what was missed. Simulated, a follower that missed 4 of 12 MiB gets no snapshot; no real run of that size was made.
 - Leaders wait for the rest of the warm-up. In these runs it ended before their delay did.
 - A rolling upgrade takes 10 to 30 s longer for each node. `cluster restart` does not wait.
+
+## Between machines
+On 18 machines the zone's loss then refused nothing, and its return 2,617: a mildly avoided node evacuated four shards to a node that had started 2 s before. Readiness only ordered the successors, and a peer without a report counted as ready.
+A mild fault now hands nothing to a peer that is not ready or has not reported, and the sender decides whether the load makes readiness matter. A stop or a severe fault still takes such a peer if there is no other. This was tested in the simulator only.
 
 ## Open
 - A node's cache is still cold when its leaders return. Nearly every event of the first 5 s fetches, which costs a round trip.

@@ -90,6 +90,6 @@ final class Evacuator {
   }
 
   private LoopLoad getLoad(PeerStatus peer) {
-    return Objects.requireNonNullElse(loads.findPeerLoad(peer.address()), LoopLoad.IDLE);
+    return loads.estimatePeerLoad(peer.address());
   }
 }

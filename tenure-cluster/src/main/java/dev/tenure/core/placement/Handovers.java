@@ -263,10 +263,10 @@ final class Handovers {
       return LoadRules.shouldShedToAvoidedLoop(
           load, own, LoadRules.countShare(self, map), peerLoad);
     }
-    // A crowded peer would hand a shard back to a mildly avoided loop.
+    // A crowded peer would hand a shard to a mildly avoided loop, which would pass it on.
     return isSettled(peer)
         && !health.isDegraded(peer.address())
-        && !(health.isAvoided(self)
+        && !(map.getAssignment(load.shard()).replicas().stream().anyMatch(health::isMildlyAvoided)
             && LoadRules.isFull(peerLoad, LoadRules.countShare(peer.address(), map)))
         && (LoadRules.shouldShed(load, isDisplaced, own, peerLoad)
             || (isDisplaced && health.isSeverelyDegraded(self)));

@@ -89,7 +89,7 @@ final class LoadMonitor {
             ledLoads,
             (int) (cpuNsPerSecond / 1e7),
             (int) messageCostNs,
-            isReady || !isUnderLoad ? computeCpuPercent() : LoopLoad.NOT_READY);
+            isReady ? computeCpuPercent() : LoopLoad.NOT_READY);
     messageCounts = counts;
     sampleNs = nowNs;
     sampleCpuNs = cpuNs;
@@ -128,10 +128,26 @@ final class LoadMonitor {
     return ownLoad;
   }
 
-  /** Returns the load that {@code peer} has recently reported, or null. */
+  /**
+   * Returns the load that {@code peer} has recently reported, or null. Any peer is ready for a few
+   * events.
+   */
   @Nullable LoopLoad findPeerLoad(Address peer) {
     PeerReport report = peerReports.get(peer);
-    return report == null ? null : report.message().load();
+    if (report == null) {
+      return null;
+    }
+    LoopLoad load = report.message().load();
+    return load.isReady() || isUnderLoad ? load : load.withCpuPercent(LoopLoad.IDLE.cpuPercent());
+  }
+
+  /** Like {@link #findPeerLoad}. Under load, a peer without a report has only just started. */
+  LoopLoad estimatePeerLoad(Address peer) {
+    LoopLoad load = findPeerLoad(peer);
+    if (load != null) {
+      return load;
+    }
+    return isUnderLoad ? LoopLoad.IDLE.withCpuPercent(LoopLoad.NOT_READY) : LoopLoad.IDLE;
   }
 
   boolean hasHotShard() {

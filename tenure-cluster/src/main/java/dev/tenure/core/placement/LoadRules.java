@@ -56,9 +56,10 @@ final class LoadRules {
 
   /** Returns whether {@code shard} is better off on {@code peer} than on a mildly avoided loop. */
   static boolean canRelieveAvoidedLoop(ShardLoad shard, LoopLoad peer, long peerShare) {
-    return shard.isHot()
-        || (!isFull(peer, peerShare)
-            && peer.predictBusyPercent(shard) < MIN_BUSY_PERCENT - MARGIN_PERCENT);
+    return peer.isReady()
+        && (shard.isHot()
+            || (!isFull(peer, peerShare)
+                && peer.predictBusyPercent(shard) < MIN_BUSY_PERCENT - MARGIN_PERCENT));
   }
 
   /** Returns whether {@code source} has so much load that a mildly avoided loop must take some. */

@@ -31,8 +31,8 @@ record LoopLoad(List<ShardLoad> shards, int busyPercent, int messageCostNs, int 
   }
 
   /**
-   * The {@link #cpuPercent} of a loop under load that still catches up or warms up. Its peers treat
-   * it as starved, and give it no shard.
+   * The {@link #cpuPercent} of a loop that still catches up or warms up. Its peers treat it as
+   * starved, and give it no shard.
    */
   static final int NOT_READY = 0;
 
@@ -53,6 +53,10 @@ record LoopLoad(List<ShardLoad> shards, int busyPercent, int messageCostNs, int 
         .writeVarInt(busyPercent)
         .writeVarInt(messageCostNs)
         .writeVarInt(cpuPercent);
+  }
+
+  LoopLoad withCpuPercent(int newCpuPercent) {
+    return new LoopLoad(shards, busyPercent, messageCostNs, newCpuPercent);
   }
 
   /** Returns this load with {@code added} among its shards. */

@@ -242,11 +242,7 @@ class DegradedNodeTest {
   void nodeThatWaitsForCoresSparesTheLastOtherOneAThreefoldShare(
       boolean isAvoidedFirst, long seed) {
     startLoad(12, seed);
-    List<SimulatedNode> cell =
-        cluster.getNodes().stream()
-            .filter(
-                node -> hotNode.getNode().getMap().getAssignment(3).isHostedBy(node.getAddress()))
-            .toList();
+    List<SimulatedNode> cell = listCellNodes();
     cluster.getNodes().forEach(node -> node.setMessageCost(MESSAGE_COST));
     List<Runnable> faults = List.of(() -> throttle(cell.getFirst(), 3, 6), cell.get(1)::crash);
 
@@ -260,6 +256,29 @@ class DegradedNodeTest {
     assertThat(listAvoidedNodes()).containsExactly(cell.getFirst());
     assertThat(countLedShards(cell.getLast())).isEqualTo(4);
     assertThat(countEvents("replication.elections_won")).isEqualTo(electionCount);
+  }
+
+  @Test
+  void nodeThatWaitsForCoresHandsNothingToANodeThatWarmsUp() {
+    startLoad(12);
+    SimulatedNode slowNode = listCellNodes().getFirst();
+    SimulatedNode restarted = listCellNodes().get(1);
+    cluster.getNodes().forEach(node -> node.setMessageCost(MESSAGE_COST));
+    throttle(slowNode, 3, 6);
+    load.runPhase(2 * RATE, 8_000);
+    restarted.crash();
+    load.runPhase(2 * RATE, 15_000);
+    assertThat(listAvoidedNodes()).containsExactly(slowNode);
+    assertThat(countLedShards(slowNode)).isPositive();
+
+    restarted.restart();
+    restarted.setWarmingUp(true);
+    load.runPhase(2 * RATE, 15_000);
+    assertThat(restarted.getNode().getLeaders()).isEmpty();
+
+    restarted.setWarmingUp(false);
+    load.runPhase(2 * RATE, 3_000);
+    assertThat(countLedShards(slowNode)).isZero();
   }
 
   @Test
@@ -280,11 +299,7 @@ class DegradedNodeTest {
   @ValueSource(longs = {1, 4})
   void twoSlowNodesDoNotLeaveTheirWholeCellToTheThird(long seed) {
     startLoad(12, seed);
-    List<SimulatedNode> cell =
-        cluster.getNodes().stream()
-            .filter(
-                node -> hotNode.getNode().getMap().getAssignment(3).isHostedBy(node.getAddress()))
-            .toList();
+    List<SimulatedNode> cell = listCellNodes();
     cell.subList(0, 2).forEach(node -> throttle(node, 10, 90));
     load.runPhase(RATE, 8_000);
 
@@ -473,6 +488,12 @@ class DegradedNodeTest {
 
   private static Runnable throttle(SimulatedNode node, int runningMs, int pausedMs) {
     return node.throttle(Duration.ofMillis(runningMs), Duration.ofMillis(pausedMs));
+  }
+
+  private List<SimulatedNode> listCellNodes() {
+    return cluster.getNodes().stream()
+        .filter(node -> hotNode.getNode().getMap().getAssignment(3).isHostedBy(node.getAddress()))
+        .toList();
   }
 
   private List<SimulatedNode> listAvoidedNodes() {
