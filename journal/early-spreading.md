@@ -43,11 +43,13 @@ A step from 20,000 to 55,000 writes/s on 40 shards, a mild overload, with fixed 
 But a fixed count is slow between machines: a move prepares the hash shard of each of its contexts, and there it took about 300 ms. A pace runs more at once exactly when each takes longer.
 
 ## The trigger
-Each 50 ms adds the loop's CPU time, less 70% of the period, to an *excess*. While the loop's input queues, its CPU time counts three times, up to twice the period.
+Each 50 ms adds the loop's CPU time, less 70% of the period, to an *excess*. While the loop's input queues, its CPU time counts three times.
+It counts as more than the period only if the shard's own events, or on average its prepares at their senders, have waited for 100 ms. A prepare reports that wait. The bound is 180 ms, so a saturated loop that copes spreads after 0.6 s.
 
 | case | what handles it |
 | --- | --- |
 | A slow machine | The only rate in the rule is a floor of 1,000 visits a second |
+| A burst that saturates the loop for under half a second | Nothing waits for 100 ms. The first build spread after 0.15 s, and spreading had doubled the simulated p99 of `batch_jobs` |
 | A stall, and its backlog | The stall makes the excess negative, and it is reset only once the queue has gone |
 | A failover, and its backlog | The first second of a term does not count |
 | A starved machine | It has a queue, but too little CPU time |
@@ -56,6 +58,23 @@ Each 50 ms adds the loop's CPU time, less 70% of the period, to an *excess*. Whi
 | Audits of the hot department | A large read counts as one event for each shard that it would need afterwards |
 
 `isClusterBusy` is gone. It read the requests for one-phase commits, which any loop above 60% makes.
+
+**Wrong guess:** that the senders' waits would be enough. In a mild overload the shard's own events wait first. A step to 60,000/s on 40 shards, with fixed charges, then spread only after 1 s and refused 1,454 requests. With their wait too, it refused none.
+
+## A shorter queue while moves run
+With windows that follow the queueing delay, a saturated loop has iterations of 30 to 60 ms, and each of a move's dozen steps waits for one. So a spreading shard reports four times its delay, and its senders hold more back.
+Unlike the halved window that this replaces, it holds nothing back from a loop without a queue. That window allowed 7,300 prepares a second at the 18 machines' round trip, which is about what they served in their worst second.
+
+A step to 72,000 writes/s on 40 shards, with fixed charges:
+
+| reported delay | pace reaches every shard in | worst p99 of 250 ms | p99 under 110 ms after | refused |
+| --- | --- | --- | --- | --- |
+| as measured | 1 s | 1,547 ms | 2 s | 0 |
+| as measured | 3 s | 880, without the refused | 2 s | 703 |
+| **four times** | **1 s** | 1,039 | 1.25 s | 0 |
+| four times | 3 s | 809 | 1.75 s | 0 |
+
+The slower pace is gentler here, but in a deep overload the queues refuse after 1.5 s of growth.
 
 ## The return
 | option | verdict |
@@ -72,6 +91,8 @@ The bound is now 100 a second, and a share reports at once when its uses would k
 
 ## What stands in the way
 - A move runs and validates twice, because its first plan holds no access. It also sends four messages to the hash shard of each context. No single cost was over a sixth of the source's profile.
+- The hot shard's own events, a fortieth of all in these runs, wait longest: its window of events shrinks while its loop is saturated. A step to 80,000/s refused 3,405 requests, and the step with 10,700 contexts 34,343 in its first 2.75 s and none later.
+  Both ran with the new flow control, and without the shorter queue; the tables before that section ran with the old windows.
 - A subtree's events wait for its whole move, and the largest course has a tenth of the load.
 
 ## What went wrong: imports

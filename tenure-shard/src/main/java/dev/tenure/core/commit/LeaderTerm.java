@@ -199,13 +199,20 @@ public final class LeaderTerm implements FlowHost {
   }
 
   /** Sets what messages report until the next tick. Hand-downs queue for {@code handDownWaitNs}. */
-  public void updateQueueDelays(long handDownWaitNs) {
+  public void updateQueueDelays(long handDownWaitNs, boolean isSpreading) {
     long loopNs = ticker.getQueueDelayNs();
-    queueDelays = new QueueDelays(loopNs, Math.max(loopNs, handDownWaitNs));
+    queueDelays =
+        new QueueDelays(
+            isSpreading ? QueueDelays.weighForSpreading(loopNs) : loopNs,
+            Math.max(loopNs, handDownWaitNs));
   }
 
   public void sendMessage(int toShard, ShardMessage message, Urgency urgency) {
-    links.sendToLeader(new Envelope(shard, toShard, message, queueDelays), urgency);
+    QueueDelays delays =
+        message instanceof ShardMessage.Prepare
+            ? queueDelays.withDeferral(links.getSendWindow(toShard).getWaitNs())
+            : queueDelays;
+    links.sendToLeader(new Envelope(shard, toShard, message, delays), urgency);
   }
 
   /**

@@ -170,6 +170,7 @@ public final class EventCoordinator {
    */
   public RunningEvent startEvent(
       EventSpec spec, EventTrace trace, long arrivalNs, Consumer<EventEnd> onEnd) {
+    relocation.recordAdmission(leader.getNowNs() - arrivalNs);
     return startEvent(spec, trace, arrivalNs, null, null, onEnd);
   }
 

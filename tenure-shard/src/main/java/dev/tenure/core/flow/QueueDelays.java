@@ -10,14 +10,34 @@ import java.util.concurrent.TimeUnit;
  *
  * @param loopNs the wait of any message for the event loop
  * @param handDownNs the wait of a handed-down event for its start, including that for the loop
+ * @param deferralNs in a prepare, the wait of the sender's events for their window to the receiver
  */
-public record QueueDelays(long loopNs, long handDownNs) {
+public record QueueDelays(long loopNs, long handDownNs, long deferralNs) {
   static final long UNKNOWN_NS = -1;
+
+  private static final int SPREADING_WEIGHT = 4;
 
   /** Those of a message without a report. */
   public static final QueueDelays UNKNOWN = new QueueDelays(UNKNOWN_NS, UNKNOWN_NS);
 
   public static final QueueDelays NONE = new QueueDelays(0, 0);
+
+  public QueueDelays(long loopNs, long handDownNs) {
+    this(loopNs, handDownNs, 0);
+  }
+
+  /**
+   * Returns what a spreading shard reports for {@code loopNs}, so that its senders keep its queue
+   * shorter. Each of a move's dozen steps waits there.
+   */
+  public static long weighForSpreading(long loopNs) {
+    return Math.max(
+        loopNs, Math.min(SPREADING_WEIGHT * loopNs, FlowLimits.DEFAULT.targetDelayNs()));
+  }
+
+  public QueueDelays withDeferral(long waitNs) {
+    return waitNs == deferralNs ? this : new QueueDelays(loopNs, handDownNs, waitNs);
+  }
 
   /** Reads the rest of a message. */
   public static QueueDelays readFrom(ByteReader reader) {
@@ -26,7 +46,10 @@ public record QueueDelays(long loopNs, long handDownNs) {
     }
     long loopNs = TimeUnit.MILLISECONDS.toNanos(reader.readVarInt());
     long handDownNs = TimeUnit.MILLISECONDS.toNanos(reader.readVarInt());
-    return handDownNs == 0 && loopNs == 0 ? NONE : new QueueDelays(loopNs, handDownNs);
+    long deferralNs = TimeUnit.MILLISECONDS.toNanos(reader.readVarInt());
+    return handDownNs == 0 && loopNs == 0 && deferralNs == 0
+        ? NONE
+        : new QueueDelays(loopNs, handDownNs, deferralNs);
   }
 
   /** Returns whether the loop is so far behind that its answers are late, and rarely lost. */
@@ -38,7 +61,8 @@ public record QueueDelays(long loopNs, long handDownNs) {
     if (loopNs != UNKNOWN_NS) {
       writer
           .writeVarInt((int) TimeUnit.NANOSECONDS.toMillis(loopNs))
-          .writeVarInt((int) TimeUnit.NANOSECONDS.toMillis(handDownNs));
+          .writeVarInt((int) TimeUnit.NANOSECONDS.toMillis(handDownNs))
+          .writeVarInt((int) TimeUnit.NANOSECONDS.toMillis(deferralNs));
     }
   }
 }

@@ -86,6 +86,11 @@ public final class SendWindow {
     return backlog.getWaitNs(scheduler.getNowNs()) > LIMITS.targetDelayNs();
   }
 
+  /** Returns for how long the oldest deferred event has waited, or 0 if there is none. */
+  public long getWaitNs() {
+    return backlog.isEmpty() ? 0 : backlog.getWaitNs(scheduler.getNowNs());
+  }
+
   /** Returns {@code refusal} with the time that the deferred events need to leave. */
   public Refusal addRetryAfter(Refusal refusal) {
     return backlog.addRetryAfter(refusal, scheduler.getNowNs());

@@ -91,6 +91,7 @@ final class MoveQueue {
   private final Set<ContextKey> movingContexts = new HashSet<>();
 
   private int runningCount;
+  private int runningSpreadCount;
 
   /** When the next spread beyond {@link #MIN_RUNNING_SPREADS} is due. */
   private long nextSpreadNs;
@@ -104,6 +105,10 @@ final class MoveQueue {
 
   boolean isIdle() {
     return runningCount == 0 && queuedRoots.isEmpty();
+  }
+
+  boolean isSpreading() {
+    return runningSpreadCount > 0;
   }
 
   /** Returns whether {@code context} is small enough for one event to move it. */
@@ -191,11 +196,14 @@ final class MoveQueue {
   }
 
   private void startMove(Goal goal, List<SubtreeMember> roots) {
+    int spreadCount = goal.kind() == Kind.SPREAD ? 1 : 0;
     runningCount++;
+    runningSpreadCount += spreadCount;
     mover.startMove(
         goal.encodeMove(roots),
         result -> {
           runningCount--;
+          runningSpreadCount -= spreadCount;
           List<ContextKey> contexts = listContexts(roots);
           if (result == null) {
             leader.incrementCounter("relocation.failed_moves");

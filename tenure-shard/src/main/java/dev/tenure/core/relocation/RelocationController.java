@@ -58,6 +58,16 @@ public final class RelocationController {
     }
   }
 
+  /** Reports that the next prepare's coordinator has held it back for about {@code waitNs}. */
+  public void recordDeferral(long waitNs) {
+    spreading.recordDeferral(waitNs);
+  }
+
+  /** Reports that an event of this shard starts after it has queued for {@code waitNs}. */
+  public void recordAdmission(long waitNs) {
+    spreading.recordAdmission(waitNs);
+  }
+
   /** Reports the claims, on all shards, of a valid plan that this shard coordinates. */
   public void recordPlan(List<ContextClaims> contexts) {
     returns.recordUse(contexts);
@@ -82,6 +92,11 @@ public final class RelocationController {
   /** Reports each {@code context} that a local read has used. */
   public void recordUnclaimedRead(ContextKey context) {
     returns.recordRead(context);
+  }
+
+  /** Returns whether a split or a move is running that is to end this shard's overload. */
+  public boolean isRelievingShard() {
+    return spreading.isRelievingShard();
   }
 
   /** Makes the next {@code visitCount} visits a sample that spreads this shard, for a warm-up. */

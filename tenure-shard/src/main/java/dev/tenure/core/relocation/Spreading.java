@@ -35,7 +35,14 @@ final class Spreading {
    */
   private static final int QUEUE_WEIGHT = 3;
 
-  private static final long MAX_EXCESS_NS = 120_000_000;
+  /** A saturated loop needs 0.6 s for this, so a shorter burst that it copes with moves nothing. */
+  private static final long MAX_EXCESS_NS = 180_000_000;
+
+  /**
+   * A loop does not cope if its own events wait for this long, or its prepares at their senders.
+   * Only then does its work count as more than its time.
+   */
+  private static final long MAX_WAIT_NS = 100_000_000;
 
   /** A new leader's first load is the backlog of the election, and so counts only after this. */
   private static final long FAILOVER_BACKLOG_NS = 1_000_000_000;
@@ -92,6 +99,11 @@ final class Spreading {
 
   private long visitCount;
   private long ownEventCount;
+  private long periodPrepareCount;
+  private long periodDeferralNs;
+
+  /** That of the last event that has started in the period. */
+  private long admissionWaitNs;
 
   /** Negative after a stall, whose backlog is no overload. */
   private long excessNs;
@@ -113,7 +125,20 @@ final class Spreading {
     this.termStartNs = scheduler.getNowNs();
   }
 
+  boolean isRelievingShard() {
+    return isSplitting || moves.isSpreading();
+  }
+
+  void recordAdmission(long waitNs) {
+    admissionWaitNs = waitNs;
+  }
+
+  void recordDeferral(long waitNs) {
+    periodDeferralNs += waitNs;
+  }
+
   void recordPrepare(AttemptId attempt, List<ContextClaims> contexts) {
+    periodPrepareCount++;
     if (contexts.size() > MAX_VISIT_CONTEXTS) {
       recordLargeEvent(contexts.size());
       return;
@@ -184,6 +209,9 @@ final class Spreading {
       endSpan();
     } else if (!isPeriodOpen && leader.getTicker().getBusyPercent() >= MIN_MEASURED_PERCENT) {
       isPeriodOpen = true;
+      periodPrepareCount = 0;
+      periodDeferralNs = 0;
+      admissionWaitNs = 0;
       long startNs = scheduler.getNowNs();
       long startCpuNs = scheduler.getCpuTimeNs();
       leader.scheduleTask(PERIOD_NS, () -> endPeriod(startNs, startCpuNs));
@@ -198,7 +226,10 @@ final class Spreading {
     long durationNs = scheduler.getNowNs() - startNs;
     long cpuNs = scheduler.getCpuTimeNs() - startCpuNs;
     boolean hasQueue = leader.getTicker().isLoopBusy();
-    long workNs = hasQueue ? Math.min(QUEUE_WEIGHT * cpuNs, 2 * durationNs) : cpuNs;
+    long workNs = hasQueue ? QUEUE_WEIGHT * cpuNs : cpuNs;
+    if (admissionWaitNs <= MAX_WAIT_NS && periodDeferralNs <= MAX_WAIT_NS * periodPrepareCount) {
+      workNs = Math.min(workNs, durationNs);
+    }
     excessNs += workNs - (long) (TARGET_UTILIZATION * (double) durationNs);
     if (isSplitting
         || !moves.isIdle()
@@ -211,10 +242,10 @@ final class Spreading {
     } else if (span == null) {
       span = new Span(VisitSample.MAX_SIZE);
     } else if (excessNs >= MAX_EXCESS_NS) {
-      // The smaller the gain, the longer the overload must last.
+      // If the gain is below half of the load, the overload must last longer.
       double surplusShare = span.computeSurplusShare();
       if (surplusShare >= MIN_SURPLUS_SHARE) {
-        if (surplusShare * (double) excessNs < MAX_EXCESS_NS) {
+        if (2 * surplusShare * (double) excessNs < MAX_EXCESS_NS) {
           return;
         }
         relieveShard(span.sample);

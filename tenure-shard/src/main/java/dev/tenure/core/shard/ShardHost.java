@@ -308,6 +308,7 @@ public final class ShardHost {
           .send(sender, Channel.COMMIT, envelope.createReply(new ShardMessage.NotLeader()));
     } else {
       messageCounts[toShard] += envelope.message() instanceof ShardMessage.Warming ? 0 : 1;
+      leader.getEventCoordinator().getRelocation().recordDeferral(envelope.delays().deferralNs());
       leader.handleMessage(sender, fromShard, envelope.message());
     }
   }

@@ -166,7 +166,7 @@ public final class ShardLeader implements LeaderTerm.Hooks {
     leader.getAccessTable().reviewWaiters();
     admission.reviewQueue();
     boolean isPending = handedEvents.reviewQueues();
-    leader.updateQueueDelays(handedEvents.getWaitNs());
+    leader.updateQueueDelays(handedEvents.getWaitNs(), events.getRelocation().isRelievingShard());
     if (nowNs - lastTimeoutCheckNs < TIMEOUT_CHECK_INTERVAL_NS) {
       return true;
     }

@@ -201,6 +201,17 @@ class SpreadingTest {
   }
 
   @Test
+  void burstThatTheLoopCopesWithSpreadsNothing() {
+    createTree(2 * NODE_COUNT, /* visitorCount= */ 11, /* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
+
+    sendEvents(/* eventsPerMs= */ 14, 400, this::submitIncrement).forEach(Outcome::getOrThrow);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, 0));
+  }
+
+  @Test
   void slowShardSpreadsAtAnyRateThatSaturatesIt() {
     createTree(2 * NODE_COUNT, /* visitorCount= */ 11, /* commitsInOnePhase= */ false);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5));
