@@ -85,3 +85,18 @@ On 3 nodes of 8 loops at 80,000/s, alternating, the worst quarter second had 254
 ## What remains of a step
 In that step, async-profiler found 10% of the loops' time in interpreted or C1 code during the first quarter second, 5% in the next third of a second, and 1.3% three seconds later. The application's own methods were 3% against 1.3%.
 So no further warm-up can make the loops more than a tenth faster. C2 takes 4 to 5 cores for 0.75 s, and the backlog of that time drains only as fast as the hot loop has room.
+
+## Two steps still miss their targets
+These ran on 24 cores, beside other work and at last beside the whole test suite, with the flow control and spreading of that hour. Neither had a quiet run.
+
+| step | training | C2 in the first second, cores | p99 of the first two half seconds, ms | refused | the busiest loop runs + waits |
+| --- | --- | --- | --- | --- | --- |
+| 3 nodes, idle to 120,000/s | all branches | 4.6 | 398, 984 | 48,670 | 82 to 90% throughout |
+| | speculation | 3.5 | 874, 1,846 | 107,495 | 78 to 95% throughout |
+| 40 nodes, 5,000 reads a second to 50,000/s with races and audits | all branches | 6.7 | 1,296, 1,052 | 3,522 | 73% or more throughout |
+| | speculation, and the idle time | 2.6 | 1,199, 1,172 | 38,466 | 88% or more throughout |
+
+Compilation fell, and the latency followed the machine's other load instead. The hot department's loop has no room to drain what queues in the first half second, and requests are refused until it has been spread.
+The plain step of `opening` from 20,000 to 50,000/s on 40 nodes had a worst p99 of 53 ms, already before these changes.
+
+**A new client is still cold under TLS.** The load generator's dry run has no TLS, since a client holds no key for the stub nodes. In its first second it then compiles 620 methods instead of 300. That was not changed.
