@@ -12,3 +12,5 @@ That fixed this bug, and was undone because it [left outcomes unknown](saturated
 Delaying only `Channel.CLIENT` does not reproduce it, because leader queries measure the lag.
 
 **Test.** `IncreasedRoundTripTest` passes up to 1.5 s, and is expected to fail at 2.5 s.
+
+**Later.** [A window that a silence does not shrink](../client-window-and-suspicion.md) also bears a rise to 2.5 s.

@@ -20,3 +20,5 @@ Three real nodes and one client with its default heap shared four cores with oth
 **Test.** `KeyedBackpressureTest`.
 
 **Without the fix.** `KeyedBackpressureTest` fails without the pause. It passed when the connection bypassed `KeyedBackpressure`, so `KeyedBackpressureIT` was added, which then fails.
+
+**Later.** Keyed calls pass [the client's limiter](../client-window-and-suspicion.md), and `ManyClientsTest` covers many clients.

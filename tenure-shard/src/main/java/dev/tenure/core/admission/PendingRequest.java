@@ -61,6 +61,9 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
   /** Whether an attempt has stored its outcome since it became pending. */
   boolean hasStoredOutcome;
 
+  /** Whether this probe's answer says that requests queue, so that late ones are not resent. */
+  boolean reportsBacklog;
+
   /** Whether its refusal only closes a filtered try, so that its call goes on to the next. */
   boolean opensNextTry;
 
@@ -164,7 +167,7 @@ final class PendingRequest extends HashChains.Entry<PendingRequest> {
               copy.number(),
               isLogged,
               isResultDiscarded,
-              leader.getTicker().wasLatelySaturated(),
+              reportsBacklog || leader.getTicker().wasLatelySaturated(),
               epoch,
               outcome.shardCount(),
               homeShard,

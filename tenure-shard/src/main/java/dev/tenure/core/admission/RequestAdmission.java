@@ -16,6 +16,7 @@ import dev.tenure.core.event.EventRefusals;
 import dev.tenure.core.event.EventSpec;
 import dev.tenure.core.event.RunningEvent;
 import dev.tenure.core.flow.AdmissionQueue;
+import dev.tenure.core.flow.FlowLimits;
 import dev.tenure.core.refusal.Refusal;
 import dev.tenure.core.refusal.RefusalCause;
 import dev.tenure.core.request.OutcomeKeys;
@@ -115,6 +116,7 @@ public final class RequestAdmission {
         new PendingRequest(
             client, revocation != null, aliased.id(), request, outcomeKey, leader.getArrivalNs());
     if (request.kind() == Request.Kind.PROBE) {
+      pending.reportsBacklog = queue.getWaitNs() > FlowLimits.DEFAULT.slowEventNs();
       requests.sendStatus(pending, Reply.Status.READY);
       return;
     }

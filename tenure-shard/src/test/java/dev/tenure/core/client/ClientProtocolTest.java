@@ -460,7 +460,7 @@ class ClientProtocolTest {
     }
     assertThat(cluster.sent).hasSize(10);
 
-    cluster.runFor(1_700);
+    cluster.runFor(600);
     assertThat(cluster.sent).hasSize(11);
   }
 
@@ -718,7 +718,7 @@ class ClientProtocolTest {
     cluster.isReceivingLargeReply = false;
     cluster.replyUnlogged(0, Reply.Status.COMMITTED);
     assertStatuses(COMMITTED);
-    cluster.runFor(550);
+    cluster.runFor(50);
     assertThat(cluster.sent).hasSize(3);
   }
 

@@ -80,13 +80,27 @@ class StarvedNodesTest {
   /** The requests take a third of the nodes' time, and no client sends enough to be limited. */
   @Test
   void hundredClientsDoNotSpendTheNodesTimeOnSuspicion(SimulatedCluster cluster) {
-    List<Outcome<Integer>> outcomes = runStarved(cluster, Duration.ofMillis(2), 1_000, 100);
+    List<Outcome<Integer>> outcomes =
+        runStarved(cluster, Duration.ofMillis(2), 1_000, 100, /* hasKeys= */ false);
 
     assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
         .as("unknown outcomes")
         .isZero();
     assertThat(outcomes.stream().filter(Outcome.Committed.class::isInstance).count())
         .isGreaterThan(10_000);
+  }
+
+  /** Only a shard can refuse a key, and the nodes have no time to read all of these calls. */
+  @Test
+  @ExpectedFailure(message = "unknown outcomes")
+  void keyedCallsThatTheNodesHaveNoTimeToRefuseAreNotUnknown(SimulatedCluster cluster) {
+    List<Outcome<Integer>> outcomes =
+        runStarved(
+            cluster, Duration.ofMillis(10), 1_000, /* clientCount= */ 1, /* hasKeys= */ true);
+
+    assertThat(outcomes.stream().filter(Outcome.Unknown.class::isInstance).count())
+        .as("unknown outcomes")
+        .isZero();
   }
 
   @Test
@@ -101,12 +115,12 @@ class StarvedNodesTest {
 
   private static List<Outcome<Integer>> runStarved(
       SimulatedCluster cluster, Duration messageCost, int rate) {
-    return runStarved(cluster, messageCost, rate, /* clientCount= */ 1);
+    return runStarved(cluster, messageCost, rate, /* clientCount= */ 1, /* hasKeys= */ false);
   }
 
   /** Sends {@code rate} requests/s for 20 s to nodes that are paused for 80 ms of every 100. */
   private static List<Outcome<Integer>> runStarved(
-      SimulatedCluster cluster, Duration messageCost, int rate, int clientCount) {
+      SimulatedCluster cluster, Duration messageCost, int rate, int clientCount, boolean hasKeys) {
     TenureClient client = cluster.getClient();
     List<TenureClient> clients = new ArrayList<>(List.of(client));
     IntStream.range(1, clientCount)
@@ -122,6 +136,7 @@ class StarvedNodesTest {
     List<CompletableFuture<Outcome<Integer>>> outcomes = new ArrayList<>();
     for (int index = 0; index < 20 * rate; index++) {
       TenureClient sender = clients.get(index / 7 % clientCount);
+      sender = hasKeys ? sender.withIdempotencyKey("key" + index) : sender;
       outcomes.add(sender.submit(tallies.get(index % tallies.size()), Tally::incrementCount));
       cluster.runFor(Duration.ofSeconds(1).dividedBy(rate));
     }

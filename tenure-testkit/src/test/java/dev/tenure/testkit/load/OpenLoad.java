@@ -39,9 +39,16 @@ final class OpenLoad {
 
   /** Creates the group. {@code event} submits the request with a given index. */
   OpenLoad(SimulatedCluster cluster, IntFunction<CompletableFuture<? extends Outcome<?>>> event) {
+    this(cluster, COUNTER_COUNT, event);
+  }
+
+  OpenLoad(
+      SimulatedCluster cluster,
+      int counterCount,
+      IntFunction<CompletableFuture<? extends Outcome<?>>> event) {
     this.cluster = cluster;
     this.event = event;
-    cluster.getClient().create(CounterGroup::new, GROUP.getId(), COUNTER_COUNT);
+    cluster.getClient().create(CounterGroup::new, GROUP.getId(), counterCount);
   }
 
   static Ref<CounterGroup.Counter> getCounterRef(int index) {

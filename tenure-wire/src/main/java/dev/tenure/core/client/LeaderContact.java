@@ -51,6 +51,7 @@ final class LeaderContact {
   private boolean isConfirmed;
   private boolean isSuspected;
   private boolean isShardRefusing;
+  private long interruptedSequence;
 
   /** When the leader last answered for this shard, and when its node last showed any life. */
   private long heardNs;
@@ -101,6 +102,11 @@ final class LeaderContact {
     return isShardRefusing || window.isLeaderSaturated();
   }
 
+  /** Returns whether the leader was suspected after the copy with {@code sequence} had left. */
+  boolean wasInterruptedAfter(long sequence) {
+    return sequence <= interruptedSequence;
+  }
+
   void setShardRefusing(boolean isRefusing) {
     isShardRefusing = isRefusing;
   }
@@ -148,6 +154,7 @@ final class LeaderContact {
     boolean wasSuspected = isSuspected;
     isSuspected = silenceNs >= Network.SUSPICION_TIMEOUT_NS;
     if (isSuspected) {
+      interruptedSequence = window.getSentSequence();
       router.suspectLeader(shard);
     } else if (wasSuspected) {
       resetProbes(nowNs); // The outage may have lost them.
@@ -185,6 +192,13 @@ final class LeaderContact {
     sendRequest(
         new Request(
             Request.Kind.LOCATE, RequestId.createAnonymous(shard), 0, 0, 0, false, contexts));
+  }
+
+  /** A leader whose answers still arrive acknowledges the later requests without a probe. */
+  void probeUnlessHeardSince(long sinceNs, long nowNs) {
+    if (heardNs <= sinceNs) {
+      probeIfDue(nowNs);
+    }
   }
 
   /** Sends a probe, unless the previous one may still be queued. */

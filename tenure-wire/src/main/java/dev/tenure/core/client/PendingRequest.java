@@ -47,10 +47,8 @@ final class PendingRequest {
   @Nullable PendingRequest older;
   @Nullable PendingRequest younger;
 
-  /** The sequence number of its latest copy in the {@link RequestWindow}, and when that left. */
+  /** The sequence number of its latest copy in the {@link RequestWindow}. */
   long sendSequence;
-
-  long sentNs;
 
   private Request.Kind initialKind;
 

@@ -127,7 +127,12 @@ final class ShardClient {
   void handleReply(Address sender, Reply reply, long nowNs) {
     contact.handleReply(sender, reply, nowNs);
     switch (reply.status()) {
-      case READY -> sendDueRequests(nowNs);
+      case READY -> {
+        if (reply.isSaturated()) {
+          totals.recordSlownessUntil(nowNs + SLOW_RESEND_DELAY_NS / 2);
+        }
+        sendDueRequests(nowNs);
+      }
       case NOT_LEADER -> handleNotLeader(reply, nowNs);
       case EXPIRED -> completeRequest(reply.id(), Completion.createExpiry(reply.id()));
       case KEY_MISMATCH -> completeRequest(reply.id(), Completion.createKeyMismatch());
@@ -371,10 +376,6 @@ final class ShardClient {
     }
     if (request.isLatestCopy(reply.copy())) {
       window.acknowledgeUpTo(request.sendSequence, nowNs);
-      if (!request.hasSeveralCopies()
-          && nowNs - request.sentNs > PendingRequest.MIN_BACKOFF_NS - PROBE_LEAD_NS) {
-        totals.recordSlownessUntil(nowNs + SLOW_RESEND_DELAY_NS / 2);
-      }
     }
     if (reply.id().isKeyed() && refusal != null) {
       if (!request.isCurrentCopy(reply.copy())) {
@@ -450,17 +451,18 @@ final class ShardClient {
   }
 
   private void resendDueRequests(long nowNs) {
-    long delayNs =
-        contact.isLeaderLoaded() || nowNs < totals.slowUntilNs ? SLOW_RESEND_DELAY_NS : 0;
-    long minAgeNs = PendingRequest.MIN_BACKOFF_NS + delayNs - PROBE_LEAD_NS;
+    boolean isSlow = contact.isLeaderLoaded() || nowNs < totals.slowUntilNs;
     for (PendingRequest request : sent) {
-      if (!hasMisdirectedRequests && request.getAgeNs(nowNs) < minAgeNs) {
+      long delayNs =
+          isSlow && !contact.wasInterruptedAfter(request.sendSequence) ? SLOW_RESEND_DELAY_NS : 0;
+      if (!hasMisdirectedRequests
+          && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS - PROBE_LEAD_NS) {
         break;
       }
       if (!request.isMisdirected() && !window.isAcknowledged(request.sendSequence)) {
         // No later message has been answered either, so it may be queued and not lost.
         if (request.isResendDue(delayNs, nowNs + PROBE_LEAD_NS)) {
-          contact.probeIfDue(nowNs);
+          contact.probeUnlessHeardSince(nowNs - PROBE_LEAD_NS, nowNs);
           request.postponeResendUntil(nowNs + PROBE_LEAD_NS - delayNs);
         }
       } else if (request.isResendDue(delayNs, nowNs)) {
@@ -486,7 +488,6 @@ final class ShardClient {
   private void sendCopy(PendingRequest request, long nowNs) {
     Request copy = request.createCopy(nowNs);
     request.sendSequence = window.takeSequence(copy.payload().length, nowNs);
-    request.sentNs = nowNs;
     contact.sendRequest(copy);
   }
 

@@ -13,7 +13,8 @@ import dev.tenure.core.environment.Message;
  *     answer
  * @param isDiscarded whether the log has a refusal in place of this large result, which wrote
  *     nothing
- * @param isSaturated whether the leader's loop has lately been behind with its timers
+ * @param isSaturated whether the leader's loop has lately been behind with its timers, or with
+ *     READY whether requests queue
  * @param epoch the shard's current outcome epoch; a lower bound with NOT_LEADER
  * @param shardCount how many shards the event touched; 0 if the outcome was read from the log
  * @param homeShard where the routing context lives if that is not {@code id.shard()}, else -1
