@@ -48,5 +48,30 @@ Under `scatter` one simulated `administration` refused 17,272 requests after a s
 A gathering now takes along only what the plan writes exclusively, and its mark applies only to such plans. A counter that is itself the obstacle still moves.
 Simulated `last_seats` under `scatter` had a p99 of 215 ms before and 230 ms after, on 20 nodes.
 
+## On real nodes
+40 nodes on 24 cores of a machine that other work kept busy, loopback, syncs of 0.5 to 1.1 ms, no steal, 4 + 12 s at full size. These are single runs, and only the first row's history was not checked.
+20aa48da also has the new flow control and a first form of early spreading.
+
+| load | build | p99 | worst second | refused |
+| --- | --- | --- | --- | --- |
+| `batch_jobs` | bd5e4ed9 | 219 | 5,706 | 212 |
+| | 20aa48da | 233 | 516 | 0 |
+| | the same, with `--disable spreading,shares` | **79** | **116** | 0 |
+| `cohort_bursts` | parts 1, 3 and 4, on a starved machine | 1,045 | refusals | 327 |
+| | 20aa48da | 450 | 581 | 0 |
+| `administration`, with the busiest loop's node paused for 5 s | 20aa48da | 482 | 830 | 0 |
+
+At 20aa48da the simulator gave 52 ms for `batch_jobs`, 69 for `cohort_bursts` and 27 for `last_seats`.
+Five other bursts in one trace had a p99 of 186 ms before and 102 ms with parts 1 to 4: swaps between two full sections, a race with exact reads, a limit that rises in steps, one caller, and joins with audits.
+The single caller's second stayed at about 240 ms.
+
+## What stands in the way
+- **Moves within a burst.** At 20aa48da a job of 450 ms started 2,377 moves. Its slow requests waited 230 to 370 ms behind them, and the moves went on for 0.8 s after it. 89f562f9 delays spreading, and was not measured here.
+- **`cohort_bursts` misses its target on this machine.** It sends 80,000 requests/s for 0.5 s, and reads then take over 100 ms too. It had 3,900 moves as well, whose effect was not isolated.
+  177,000 of its 439,000 runs follow a student's simultaneous writes, about an eighth of the simulated CPU. Planning on a staged plan's effects would save them, and was not built.
+- **Fifteen writes took 1.0 to 1.1 s after the pause.** The slow ones had waited about 400 ms, a gate's longest timeout, after the election. In the simulator such a gate has 3,000 waiters and only young holders.
+  Those are probably writers of the backlog that had entered the table before it closed, and take turns at a full section. A shorter timeout would fail every audit of a slow cluster.
+- **Exclusive admission is serial.** The first row's collapse ended with 393 escalated events at one dominator, which passed about one in 25 ms. No later run escalated any event, so this was left.
+
 ## Tests
 `BurstOnsetTest`, and `GatheringTest` for part 4.
