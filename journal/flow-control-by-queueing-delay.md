@@ -64,9 +64,16 @@ A growth time of 1.3 s refused the bursts of 1.5 s in `BacklogTest`.
 
 An overloaded state that lapsed on starved nodes left 28 to 44 outcomes of `StarvedNodesTest` unknown. It now lasts while the window is congested. That test is sensitive to its seed, so this does not show that none remain.
 
+## On real machines
+With the first version of this change, 18 machines refused nothing at 25 ms or in the loss of a zone. Ten machines at 60,000/s refused requests that had waited for only 400 ms, and one went on refusing 200 to 900/s for 8 s.
+An overloaded queue accepts a wait of only 50 ms, which any stall exceeds, and each refusal prolonged that state. So a queue now becomes overloaded only at a wait of 1 s, and recovers after a second with less than one refusal for five removals.
+The uniform overload above had the same figures afterwards. Stalls of 70 ms in every 250 still prolong it. **This was not measured on machines,** and a slight lasting overload now has waits of up to 1 s.
+
+Keeping the event window above 128 until the loop's standing delay exceeds 10 ms cost 6% of the goodput under uniform overload, and was dropped.
+
 ## Count
 Removed: the burst factor, the spreading throttle, the backlog's five exceptions with the compiler's clock, and shrinking for stalls that are not the loop's work. Added: the report, the two growth rules and parking.
-`Backlog` halved, but `EventWindow` grew, and the package is larger than before. **The goal of less code is missed.**
+`Backlog` shrank by a quarter, but `EventWindow` grew by half, and the package from 1,066 to about 1,260 lines. **The goal of less code is missed.**
 
 ## Open
 - A shard's own requests can still be refused after a slow second, while the senders' backlogs drain first.

@@ -14,7 +14,9 @@ import java.util.stream.Stream;
  * <p>A <em>backlog</em> begins when the oldest element has waited for {@link
  * FlowLimits#slowEventNs}. It may grow during {@link FlowLimits#maxGrowthNs} of service, whatever
  * the cause, and must then shrink at a rate that drains it within {@link FlowLimits#maxWaitNs}.
- * Otherwise the queue is <em>overloaded</em>, and accepts only what will start soon.
+ * Otherwise the queue is <em>overloaded</em> once its wait reaches {@link
+ * FlowLimits#minOverloadWaitNs}. It then accepts only what will start soon, until it refuses
+ * little.
  */
 final class Backlog<T> {
   private static final FlowLimits LIMITS = FlowLimits.DEFAULT;
@@ -23,6 +25,9 @@ final class Backlog<T> {
    * A longer gap between two removals is a stall or a failover, and counts as this much service.
    */
   private static final long MAX_SERVICE_GAP_NS = 250_000_000;
+
+  /** With fewer refusals, it is the short wait of the overloaded state that causes them. */
+  private static final int REMOVALS_PER_REFUSAL = 5;
 
   private record Queued<T>(T element, long sinceNs) {}
 
@@ -38,6 +43,12 @@ final class Backlog<T> {
 
   private boolean isOverloaded;
   private long lastRefusalNs;
+
+  /** When the overload was last confirmed, and the elements that were refused and removed since. */
+  private long confirmedNs;
+
+  private long refusedCount;
+  private long removedCount;
 
   int getSize() {
     return queue.size();
@@ -66,7 +77,7 @@ final class Backlog<T> {
   boolean tryAdd(T element, long nowNs) {
     updateState(nowNs);
     if (isOverloaded && getWaitNs(nowNs) > LIMITS.targetDelayNs()) {
-      lastRefusalNs = nowNs;
+      recordRefusal(nowNs);
       return false;
     }
     return queue.add(new Queued<>(element, nowNs));
@@ -76,7 +87,7 @@ final class Backlog<T> {
   boolean isFirstOverdue(long nowNs) {
     updateState(nowNs);
     if (isOverloaded && getWaitNs(nowNs) > LIMITS.maxOverloadWaitNs()) {
-      lastRefusalNs = nowNs;
+      recordRefusal(nowNs);
       return true;
     }
     return false;
@@ -98,6 +109,7 @@ final class Backlog<T> {
   T removeFirst(long nowNs) {
     lastServedNs = Math.max(lastServedNs, nowNs - MAX_SERVICE_GAP_NS);
     recordService(nowNs);
+    removedCount++;
     return queue.removeFirst().element();
   }
 
@@ -108,6 +120,7 @@ final class Backlog<T> {
   void recordCongestion(long nowNs) {
     recordService(nowNs);
     lastRefusalNs = nowNs;
+    confirmedNs = nowNs;
   }
 
   private void recordService(long nowNs) {
@@ -118,16 +131,35 @@ final class Backlog<T> {
 
   private void updateState(long nowNs) {
     long waitNs = getWaitNs(nowNs);
+    boolean wasOverloaded = isOverloaded;
     if (waitNs <= LIMITS.slowEventNs()) {
       serviceNs = 0;
       peakSize = 0;
       isOverloaded &= nowNs - lastRefusalNs < Ticker.RECENT_NS;
+      if (isOverloaded && nowNs - confirmedNs >= Ticker.RECENT_NS) {
+        isOverloaded = refusedCount * REMOVALS_PER_REFUSAL > removedCount;
+        startPeriod(nowNs);
+      }
     } else if (serviceNs <= LIMITS.maxGrowthNs()) {
       peakSize = Math.max(peakSize, queue.size());
-    } else if (waitNs > LIMITS.maxOverloadWaitNs()) {
+    } else if (waitNs > LIMITS.minOverloadWaitNs()) {
       double drainedFraction = (double) (serviceNs - LIMITS.maxGrowthNs()) / LIMITS.maxWaitNs();
       isOverloaded |= queue.size() > peakSize * (1 - drainedFraction);
     }
     isOverloaded |= waitNs > LIMITS.maxWaitNs();
+    if (isOverloaded && !wasOverloaded) {
+      startPeriod(nowNs);
+    }
+  }
+
+  private void recordRefusal(long nowNs) {
+    lastRefusalNs = nowNs;
+    refusedCount++;
+  }
+
+  private void startPeriod(long nowNs) {
+    confirmedNs = nowNs;
+    refusedCount = 0;
+    removedCount = 0;
   }
 }

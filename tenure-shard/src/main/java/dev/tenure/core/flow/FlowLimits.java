@@ -27,6 +27,7 @@ import java.time.Duration;
  * @param slowEventNs the age from which an event is slow
  * @param maxOverloadWaitNs the longest wait in an overloaded queue. It is below the time after
  *     which a client resends, since refusing a second copy costs a log write
+ * @param minOverloadWaitNs the wait below which no queue becomes overloaded
  * @param maxGrowthNs how long a {@link Backlog} may grow while it is served
  * @param maxWaitNs the longest wait in any queue, and the time in which a backlog must then drain
  * @param resendIntervalNs the interval between the resends to a shard that may only be slow
@@ -47,6 +48,7 @@ public record FlowLimits(
     long targetDelayNs,
     long slowEventNs,
     long maxOverloadWaitNs,
+    long minOverloadWaitNs,
     long maxGrowthNs,
     long maxDrainNs,
     long maxWaitNs,
@@ -68,6 +70,7 @@ public record FlowLimits(
           /* targetDelayNs= */ Duration.ofMillis(50).toNanos(),
           /* slowEventNs= */ Duration.ofMillis(100).toNanos(),
           /* maxOverloadWaitNs= */ Duration.ofMillis(400).toNanos(),
+          /* minOverloadWaitNs= */ Duration.ofSeconds(1).toNanos(),
           /* maxGrowthNs= */ Duration.ofMillis(1_500).toNanos(),
           /* maxDrainNs= */ Duration.ofSeconds(6).toNanos(),
           /* maxWaitNs= */ Duration.ofSeconds(3).toNanos(),

@@ -14,7 +14,7 @@ class BacklogTest {
   private long lastServedWaitMs;
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 5, 20})
+  @ValueSource(ints = {3, 5, 20})
   void overloadIsRefusedWithinTwoSecondsAndThenWaitsBriefly(int factor) {
     runQueue(4_000, factor, 1);
 
@@ -23,16 +23,16 @@ class BacklogTest {
   }
 
   @Test
-  void slightOverloadIsRefusedOnceItsWaitReaches400Ms() {
-    runQueue(5_000, 11, 10);
+  void slightOverloadIsRefusedOnceItsWaitReachesOneSecond() {
+    runQueue(12_000, 11, 10);
 
-    assertThat(firstRefusalMs).isBetween(4_400L, 4_420L);
+    assertThat(firstRefusalMs).isBetween(11_000L, 11_020L);
   }
 
   /** A closed loop with many requests in flight never lets the queue empty. */
   @Test
-  void standingQueueOf300MsIsNotRefused() {
-    runQueue(1, 3_000, 0);
+  void standingQueueOf900MsIsNotRefused() {
+    runQueue(1, 9_000, 0);
     runQueue(10_000, 10, 10);
 
     assertThat(firstRefusalMs).isNegative();
@@ -40,8 +40,8 @@ class BacklogTest {
 
   /** A client that holds its excess requests hides the growth. */
   @Test
-  void standingQueueOfOneSecondIsRefused() {
-    runQueue(1, 10_000, 0);
+  void standingQueueOf1200MsIsRefused() {
+    runQueue(1, 12_000, 0);
     runQueue(3_000, 10, 10);
 
     assertThat(firstRefusalMs).isBetween(1_600L, 1_700L);
@@ -134,6 +134,18 @@ class BacklogTest {
     runQueue(1_500, 0, 1);
     firstRefusalMs = -1;
     runQueue(300, 3, 1);
+
+    assertThat(firstRefusalMs).isNegative();
+  }
+
+  @Test
+  void shortStallsDoNotProlongAnOverload() {
+    runQueue(2_000, 30, 10);
+    for (int period = 0; period < 12; period++) {
+      firstRefusalMs = period == 6 ? -1 : firstRefusalMs;
+      runQueue(60, 7, 0);
+      runQueue(440, 7, 10);
+    }
 
     assertThat(firstRefusalMs).isNegative();
   }
