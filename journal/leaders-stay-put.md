@@ -53,6 +53,10 @@ Avoidance does help, so less of it costs: the typical second's p99 is 10 to 15% 
 Between machines, 18 had 5 elections in 65 s. Ten had 38 in 100 s, on a ladder to overload in which one machine lost 2.8 cores. Two avoided machines left others with twice their share, and those saturated first.
 Busy shards are exempt from the limits for a mild fault, and that was kept: a machine with a steal of 2 cores that led its share had a mean of 442 ms, against 139 on one with six shards.
 
+On 40 machines, one with a steal of 1.8 cores led seven shards and refused 2,000 requests/s for 40 s, while its loops ran for a third of the time, like the median one. CPU time does not show that saturation.
+A loop that has refused for three samples now reports itself as saturated, and for up to a minute as having no room (`RefusalPressure`). If all wait for one hot shard, all report that, and nothing moves. This was tested in the simulator only.
+The same run had 23 elections in 30 s at 20,000/s, 12 of them returns. They were left: no second had a p99 above 135 ms, against a median of 76.
+
 ## A handover
 Simulated at 1,500 requests/s, the slowest request of a second with a handover took 16 to 26 ms at a round trip of 2 ms, against 17 to 22 without. At 25 ms it took 240 to 300, against 95: seven round trips, for the election, the first entry, the search and the repeated attempt.
 Nothing was refused. On real nodes, seconds with up to three handovers had a slowest request of 28 to 68 ms, against 17 to 44. So the handover was left as it is.

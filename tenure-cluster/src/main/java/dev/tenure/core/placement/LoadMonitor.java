@@ -41,6 +41,8 @@ final class LoadMonitor {
   /** The results of the latest consecutive tests of how much of a core this process can get. */
   private final Deque<Integer> cpuPercents = new ArrayDeque<>();
 
+  private final RefusalPressure refusals = new RefusalPressure();
+
   private Map<Integer, Long> messageCounts = Map.of();
   private boolean isUnderLoad;
   private long sampleNs;
@@ -81,13 +83,16 @@ final class LoadMonitor {
             * cpuNsPerSecond
             / Math.max(1, ledRate + FOLLOWER_COST_RATIO * followedRate);
     isUnderLoad = ledRate + followedRate >= MIN_LOADED_RATE;
+    int minBusyPercent =
+        refusals.recordSample(
+            environment.counters().getCounter("admission.overload_refusals").getValue());
     boolean isReady =
         !environment.process().isWarmingUp()
             && replicas.stream().allMatch(status -> status.leader() == null || status.isCaughtUp());
     ownLoad =
         new LoopLoad(
             ledLoads,
-            (int) (cpuNsPerSecond / 1e7),
+            Math.max((int) (cpuNsPerSecond / 1e7), isUnderLoad ? minBusyPercent : 0),
             (int) messageCostNs,
             isReady ? computeCpuPercent() : LoopLoad.NOT_READY);
     messageCounts = counts;

@@ -24,7 +24,7 @@ final class LoadRules {
   private static final int MARGIN_PERCENT = 10;
 
   /** A loop that is at least this busy has no room for further shards. */
-  private static final int MIN_BUSY_PERCENT = MIN_SATURATED_PERCENT - MARGIN_PERCENT;
+  static final int MIN_BUSY_PERCENT = MIN_SATURATED_PERCENT - MARGIN_PERCENT;
 
   /** A loop that gets no more of a core than this is starved, unless its peer is too. */
   static final int MAX_STARVED_CPU_PERCENT = 50;

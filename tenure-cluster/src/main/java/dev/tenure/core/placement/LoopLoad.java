@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * The load of one loop in its last second.
  *
  * @param shards those that it leads, without the metadata group
- * @param busyPercent its CPU time, in percent of one core
+ * @param busyPercent its CPU time, in percent of one core, or more by its {@link RefusalPressure}
  * @param messageCostNs the CPU time that each further message of a shard would cost it as the
  *     leader
  * @param cpuPercent how much of a core it can get, or 100 if it has not tested that, or {@link

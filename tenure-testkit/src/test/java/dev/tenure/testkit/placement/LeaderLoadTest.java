@@ -138,6 +138,22 @@ class LeaderLoadTest {
     verifyLoads();
   }
 
+  /** Its links to its followers carry one of its two shards, and no loop uses any CPU time. */
+  @Test
+  void nodeThatRefusesWithIdleCoresShedsOneShardAndDoesNotGetItBack() {
+    startCluster(shard -> shard % 3 == 1 ? 600 : 20);
+    SimulatedNode slowNode = cluster.awaitLeader(1);
+
+    cluster.getNetwork().limitBandwidth(90_000);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getCounters().get("admission.overload_refusals")).isPositive();
+    assertThat(Clusters.getLedShards(slowNode)).hasSize(1);
+    assertThat(countHandovers()).isEqualTo(1);
+    loads.forEach(IncrementLoad::stop);
+    loads.forEach(IncrementLoad::verifyCounts);
+  }
+
   @Test
   void equallySaturatedNodesKeepTheirShards() {
     startCluster(shard -> 180 + 10 * shard);

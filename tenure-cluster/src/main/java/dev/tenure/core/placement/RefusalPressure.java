@@ -1,0 +1,32 @@
+package dev.tenure.core.placement;
+
+/**
+ * Raises the reported load of a loop that refuses events for overload. A loop that waits for its
+ * core or its network is saturated at a third of a core, which its CPU time does not show.
+ */
+final class RefusalPressure {
+  /** Each sample with a refusal denies the loop further shards for this many samples. */
+  private static final int SAMPLES_PER_REFUSAL = 10;
+
+  /**
+   * From this pressure on, the loop sheds. By then its peers have reported too, if the cause is a
+   * shard that they all wait for.
+   */
+  private static final int MIN_SATURATED_PRESSURE = 3 * SAMPLES_PER_REFUSAL;
+
+  private static final int MAX_PRESSURE = 6 * SAMPLES_PER_REFUSAL;
+
+  private long refusalCount;
+  private int pressure;
+
+  /** Records one sample's total {@code newRefusalCount}, and returns the least busy percent. */
+  int recordSample(long newRefusalCount) {
+    boolean hasRefused = newRefusalCount > refusalCount;
+    refusalCount = newRefusalCount;
+    pressure = Math.clamp(pressure + (hasRefused ? SAMPLES_PER_REFUSAL : -1), 0, MAX_PRESSURE);
+    if (hasRefused && pressure >= MIN_SATURATED_PRESSURE) {
+      return 100;
+    }
+    return pressure > 0 ? LoadRules.MIN_BUSY_PERCENT : 0;
+  }
+}
