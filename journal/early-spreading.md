@@ -1,4 +1,4 @@
-# Spreading by the loop's excess, at a fixed pace
+# Spreading before the loop saturates
 
 Replaces the triggers and the pace of [spreading under overload](spreading-under-overload.md), and the return of spread contexts in [returning moved contexts](returning-moved-contexts.md).
 
@@ -13,7 +13,13 @@ It charged each loop either its *measured* thread time or *fixed* costs for a me
 The machine was very busy, so measured charges vary by a factor of two between runs. **All figures below are simulated single runs,** unless they say otherwise.
 
 ## Why ten times the data was ten times slower
-The department has 150 courses at every size, but a course has 70 sections instead of 24. Its move then exceeds the 1,024 units above which a validation runs in slices, and a shard ran **one slice in each iteration of its loop, for all moves together.**
+**The department's courses had no parent on their shard.** With 4 million students its shard exceeds the size threshold, and the balancer moves 22,465 contexts, which is all courses, sections and the quota, to one other shard.
+That becomes the hot one. A subtree needed an owner on the same shard, so the courses could not move, and each section was a subtree by itself. A round moved the thousand sections that its sample had shown, ten in each move, of 20,460.
+Those sections also returned one by one. A member whose only owner lives elsewhere is now a root too.
+
+The counters of 40 real machines showed this: no validation slice, and 75 worker runs for 400 contexts a second. **My rig had missed it,** because it had no shard of that size, and I had landed the fix below as the explanation. That limit is the next one, once whole courses move.
+
+The department has 150 courses at every size, but a course has 136 sections instead of 24, and 70 in the rig. Its move then exceeds the 1,024 units above which a validation runs in slices, and a shard ran **one slice in each iteration of its loop, for all moves together.**
 An overloaded loop has iterations of 30 to 150 ms. A move validates twice, so a hundred moves needed several hundred iterations, however many ran at once. I had first suspected the rosters, as had the earlier entry; they are nearly empty at the step.
 
 A task now runs slices for as long as it has waited, up to 30 ms (`SliceQueue`). A step from 20,000 to 200,000/s with 80% reads, on 160 shards, with 10,700 contexts to move:
@@ -37,10 +43,28 @@ A step from 20,000 to 55,000 writes/s on 40 shards, a mild overload, with fixed 
 | 4 | 417 | 1.25 s |
 | 8 | 550 | 1 s |
 | One every 10 ms, up to 32 | 825 | 0.75 s |
-| **Two, and further ones at a pace that reaches every shard in 1 s** | 548 | 1.25 s |
+| Two, and further ones at a pace that reaches every shard in 1 s | 548 | 1.25 s |
 
 **Wrong guess:** that all at once would be gentlest, since it ends soonest. Moves that share a saturated loop advance in step, so each stops its events for the whole time.
-But a fixed count is slow between machines: a move prepares the hash shard of each of its contexts, and there it took about 300 ms. A pace runs more at once exactly when each takes longer.
+A move prepares the hash shard of each of its contexts, and took about 300 ms between machines, so I chose the pace, which runs more at once when each takes longer.
+
+**That failed on real machines** (998a3aed). They are slower at a move than the rig, so nearly all ran at once. On 10 machines at 80,000/s the stopped events filled every coordinator's window, the whole cluster answered 6,000/s for a second, and 168,000 requests were refused.
+Now two moves run at a time, and one for each eight shards, up to 16, only while requests wait for 100 ms. The later tables with a pace are of that earlier build.
+
+## Before saturation
+On 40 machines a step to 60,000/s saturated the hot loop at once, and its moves then gave a p99 of 2.1 s. At 20,000/s it had had time to spare for 35 s.
+So a shard also spreads after 2 s with 2,500 visits a second, if half of its loop's load is visits beyond the ordinary ones. The main job does that in its first seconds.
+
+The main job on 40 real processes and 24 busy cores, in single unchecked runs of 5 + 8 s:
+
+| | p99 by second of the warm-up | p50 | p99 | worst second | CPU a request | busiest loop |
+| --- | --- | --- | --- | --- | --- | --- |
+| not spread | 150, 42, 21, 42, 14 | 7.2 ms | 18.7 | 24.8 | 1,500 µs | 32% |
+| spread in the third second | 190, 57, **67**, 24, 16 | 7.1 | 24.0 | 31.0 | 1,440 | 25% |
+
+The later seconds vary from 12 to 31 ms in both, so one run does not show whether they differ.
+
+On 20 processes, `administration` spread nothing. **`general_education` pays for it:** its 222 contexts have rosters of thousands, and two seconds had a p99 of 220 and 244 ms while they moved. Of the next seven, five had 14 to 16 ms, and two 114 and 43.
 
 ## The trigger
 Each 50 ms adds the loop's CPU time, less 70% of the period, to an *excess*. While the loop's input queues, its CPU time counts three times.
@@ -98,4 +122,4 @@ The bound is now 100 a second, and a share reports at once when its uses would k
 ## What went wrong: imports
 The first build (998a3aed) was run on real processes with `administration`, on 20 nodes. **Its import spread 8,206 contexts and split 22 counters,** and the audits then got 15,030 requests refused in 8 s.
 A batch of enrollments prepares every shard, so each shard had as many visits for each event as there are shards, and seemed hot. The old triggers had excluded that by their rates, which I had taken for a mere threshold of load.
-An event of over 16 contexts now counts like a large read, and fewer than 1,000 visits a second spread nothing.
+An event of over 16 contexts now counts like a large read, and fewer than 1,000 visits a second spread nothing. That run then had a p99 of 28 ms, and `last_seats` one of 43 ms instead of 198, with nothing refused.

@@ -25,18 +25,17 @@ import java.util.Set;
 final class MoveQueue {
   private static final int MAX_RUNNING_GATHERINGS = 4;
 
-  /** More would stop more events, and on a loop with time to spare end no sooner. */
+  /** This many run while the shard copes with its load, and stop few of its events. */
   private static final int MIN_RUNNING_SPREADS = 2;
 
   /**
-   * Further spreads start at a pace that reaches every shard within this time, whether or not
-   * earlier ones have ended. A move mostly waits for iterations of its source's loop and for the
-   * slowest of many shards, so the longer those take, the more run at once.
+   * While requests wait, a shard spreads to one in this many shards at a time, and so stops about
+   * that part of its events. With more, the stopped events fill every coordinator's window.
    */
-  private static final long SPREAD_DURATION_NS = 1_000_000_000;
+  private static final int SHARDS_PER_URGENT_SPREAD = 8;
 
-  /** Bounds the memory of their plans. */
-  private static final int MAX_RUNNING_SPREADS = 32;
+  /** More would only share the source's loop. */
+  private static final int MAX_RUNNING_SPREADS = 16;
 
   private static final int MAX_ROOTS_PER_MOVE = 64;
 
@@ -91,12 +90,7 @@ final class MoveQueue {
   private final Set<ContextKey> movingContexts = new HashSet<>();
 
   private int runningCount;
-  private int runningSpreadCount;
-
-  /** When the next spread beyond {@link #MIN_RUNNING_SPREADS} is due. */
-  private long nextSpreadNs;
-
-  private boolean isPaceTimerPending;
+  private boolean isUrgent;
 
   MoveQueue(LeaderTerm leader, RelocationController.Mover mover) {
     this.leader = leader;
@@ -107,8 +101,13 @@ final class MoveQueue {
     return runningCount == 0 && queuedRoots.isEmpty();
   }
 
-  boolean isSpreading() {
-    return runningSpreadCount > 0;
+  /** Sets whether requests wait for the shard, so that more spreads start when one has ended. */
+  void setUrgent(boolean isNowUrgent) {
+    isUrgent = isNowUrgent;
+  }
+
+  boolean isUrgent() {
+    return isUrgent;
   }
 
   /** Returns whether {@code context} is small enough for one event to move it. */
@@ -145,9 +144,6 @@ final class MoveQueue {
   private void startMoves() {
     while (!queuedRoots.isEmpty()
         && runningCount < getMaxRunningCount(queuedRoots.firstEntry().getKey().kind())) {
-      if (queuedRoots.firstEntry().getKey().kind() == Kind.SPREAD && !tryTakeSpreadTurn()) {
-        return;
-      }
       Map.Entry<Goal, Deque<SubtreeMember>> next = queuedRoots.pollFirstEntry();
       List<SubtreeMember> roots = new ArrayList<>();
       long byteCount = 0;
@@ -164,46 +160,25 @@ final class MoveQueue {
     }
   }
 
-  /** Returns whether a spread may start, or else has {@link #startMoves} run when one is due. */
-  private boolean tryTakeSpreadTurn() {
-    long nowNs = leader.getNowNs();
-    if (runningCount < MIN_RUNNING_SPREADS) {
-      nextSpreadNs = nowNs;
-    }
-    if (nextSpreadNs - nowNs <= 0) {
-      nextSpreadNs += SPREAD_DURATION_NS / leader.getLinks().getShardCount();
-      return true;
-    }
-    if (!isPaceTimerPending) {
-      isPaceTimerPending = true;
-      leader.scheduleTask(
-          nextSpreadNs - nowNs,
-          () -> {
-            isPaceTimerPending = false;
-            startMoves();
-          });
-    }
-    return false;
-  }
-
-  /** A move that is not urgent starts when none is running. */
+  /** A return or a split starts when none is running. */
   private int getMaxRunningCount(Kind kind) {
     return switch (kind) {
       case GATHERED -> MAX_RUNNING_GATHERINGS;
-      case SPREAD -> MAX_RUNNING_SPREADS;
+      case SPREAD ->
+          Math.clamp(
+              isUrgent ? leader.getLinks().getShardCount() / SHARDS_PER_URGENT_SPREAD : 0,
+              MIN_RUNNING_SPREADS,
+              MAX_RUNNING_SPREADS);
       case RETURNED, SPLIT -> 1;
     };
   }
 
   private void startMove(Goal goal, List<SubtreeMember> roots) {
-    int spreadCount = goal.kind() == Kind.SPREAD ? 1 : 0;
     runningCount++;
-    runningSpreadCount += spreadCount;
     mover.startMove(
         goal.encodeMove(roots),
         result -> {
           runningCount--;
-          runningSpreadCount -= spreadCount;
           List<ContextKey> contexts = listContexts(roots);
           if (result == null) {
             leader.incrementCounter("relocation.failed_moves");

@@ -22,7 +22,7 @@ public record ResidentTree(UnitStore store) {
     return owners.size() == 1 && isResident(owners.getFirst()) ? owners.getFirst() : null;
   }
 
-  private List<ContextKey> listOwners(ContextKey context, int maxCount) {
+  List<ContextKey> listOwners(ContextKey context, int maxCount) {
     return store.scanUnits(context, UnitKeys.OWNERS, UnitKeys.ENTRIES, false, maxCount).stream()
         .map(edge -> UnitKeys.parseOwnerKey(edge.key()))
         .toList();

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * shards, and has the common counters split. Whatever else most visits have in common is only read,
  * so the other shards then use standing copies.
  *
- * <p>It acts once the loop's <em>excess</em>, the sum of its work above a target utilization,
- * reaches a bound. So a deep overload acts within a few periods and a mild one within seconds,
- * whatever a visit costs. journal/early-spreading.md has the measurements.
+ * <p>It acts on a large and lasting skew alone, or once the loop's <em>excess</em>, the sum of its
+ * work above a target utilization, reaches a bound. So a deep overload acts within a few periods
+ * and a mild one within seconds. journal/early-spreading.md has the measurements.
  */
 final class Spreading {
   private static final long PERIOD_NS = 50_000_000;
@@ -62,7 +62,16 @@ final class Spreading {
   /** Fewer do not saturate the slowest loop, unless they are parts of large events. */
   private static final int MIN_VISITS_PER_SECOND = 1_000;
 
-  /** The periods since the loop last had time to spare, and the sample of their visits. */
+  /**
+   * Moves cost least while the loop has time to spare. So a shard also spreads if it has this many
+   * visits for {@link #EARLY_DURATION_NS}, of which {@link #EARLY_SURPLUS_SHARE} are not ordinary.
+   */
+  private static final int EARLY_VISITS_PER_SECOND = 2_500;
+
+  private static final long EARLY_DURATION_NS = 2_000_000_000;
+  private static final double EARLY_SURPLUS_SHARE = 0.5;
+
+  /** The consecutive periods with an excess or with many visits, and the sample of their visits. */
   private final class Span {
     final VisitSample sample;
     final VisitorActivity visitors = new VisitorActivity();
@@ -77,8 +86,7 @@ final class Spreading {
 
     /** Returns the part of the loop's load that is visits beyond the ordinary ones, if any. */
     double computeSurplusShare() {
-      if ((double) (visitCount - startVisitCount) * 1e9
-          <= (double) MIN_VISITS_PER_SECOND * (double) (scheduler.getNowNs() - startNs)) {
+      if (!hasVisitRate(MIN_VISITS_PER_SECOND, startNs, startVisitCount)) {
         return 0;
       }
       // A backlog slows this shard's own events more than its visits, so they are a lower bound.
@@ -108,7 +116,6 @@ final class Spreading {
   /** Negative after a stall, whose backlog is no overload. */
   private long excessNs;
 
-  /** Present while the excess is positive, or if it {@link #isForced}. */
   private @Nullable Span span;
 
   private boolean isPeriodOpen;
@@ -126,7 +133,7 @@ final class Spreading {
   }
 
   boolean isRelievingShard() {
-    return isSplitting || moves.isSpreading();
+    return moves.isUrgent() && (isSplitting || !moves.isIdle());
   }
 
   void recordAdmission(long waitNs) {
@@ -214,50 +221,76 @@ final class Spreading {
       admissionWaitNs = 0;
       long startNs = scheduler.getNowNs();
       long startCpuNs = scheduler.getCpuTimeNs();
-      leader.scheduleTask(PERIOD_NS, () -> endPeriod(startNs, startCpuNs));
+      long startVisitCount = visitCount;
+      leader.scheduleTask(PERIOD_NS, () -> endPeriod(startNs, startCpuNs, startVisitCount));
     }
   }
 
-  private void endPeriod(long startNs, long startCpuNs) {
+  private void endPeriod(long startNs, long startCpuNs, long startVisitCount) {
     isPeriodOpen = false;
     if (isForced) {
       return;
     }
-    long durationNs = scheduler.getNowNs() - startNs;
-    long cpuNs = scheduler.getCpuTimeNs() - startCpuNs;
-    boolean hasQueue = leader.getTicker().isLoopBusy();
-    long workNs = hasQueue ? QUEUE_WEIGHT * cpuNs : cpuNs;
-    if (admissionWaitNs <= MAX_WAIT_NS && periodDeferralNs <= MAX_WAIT_NS * periodPrepareCount) {
-      workNs = Math.min(workNs, durationNs);
-    }
-    excessNs += workNs - (long) (TARGET_UTILIZATION * (double) durationNs);
-    if (isSplitting
-        || !moves.isIdle()
-        || startNs - termStartNs < FAILOVER_BACKLOG_NS
-        || (excessNs <= 0 && !hasQueue)) {
+    updateExcess(scheduler.getNowNs() - startNs, scheduler.getCpuTimeNs() - startCpuNs);
+    if (isSplitting || !moves.isIdle() || startNs - termStartNs < FAILOVER_BACKLOG_NS) {
       excessNs = 0;
-    }
-    if (excessNs <= 0) {
       endSpan();
-    } else if (span == null) {
+      return;
+    }
+    boolean hasManyVisits = hasVisitRate(EARLY_VISITS_PER_SECOND, startNs, startVisitCount);
+    if (span != null) {
+      reviewSpan(span, hasManyVisits);
+    } else if (excessNs > 0 || hasManyVisits) {
       span = new Span(VisitSample.MAX_SIZE);
-    } else if (excessNs >= MAX_EXCESS_NS) {
-      // If the gain is below half of the load, the overload must last longer.
-      double surplusShare = span.computeSurplusShare();
-      if (surplusShare >= MIN_SURPLUS_SHARE) {
-        if (2 * surplusShare * (double) excessNs < MAX_EXCESS_NS) {
-          return;
-        }
-        relieveShard(span.sample);
-      }
+    }
+  }
+
+  private void updateExcess(long durationNs, long cpuNs) {
+    boolean hasQueue = leader.getTicker().isLoopBusy();
+    boolean areRequestsWaiting =
+        admissionWaitNs > MAX_WAIT_NS || periodDeferralNs > MAX_WAIT_NS * periodPrepareCount;
+    moves.setUrgent(areRequestsWaiting);
+    long workNs = hasQueue ? QUEUE_WEIGHT * cpuNs : cpuNs;
+    excessNs +=
+        (areRequestsWaiting ? workNs : Math.min(workNs, durationNs))
+            - (long) (TARGET_UTILIZATION * (double) durationNs);
+    if (!hasQueue) {
+      excessNs = Math.max(0, excessNs);
+    }
+  }
+
+  private void reviewSpan(Span current, boolean hasManyVisits) {
+    double surplusShare = current.computeSurplusShare();
+    boolean isLasting = scheduler.getNowNs() - current.startNs >= EARLY_DURATION_NS;
+    boolean hasEarlyRate =
+        hasVisitRate(EARLY_VISITS_PER_SECOND, current.startNs, current.startVisitCount);
+    boolean hasExcess = excessNs >= MAX_EXCESS_NS;
+    // If the gain is below half of the load, the overload must last longer.
+    boolean isOverloaded =
+        hasExcess
+            && surplusShare >= MIN_SURPLUS_SHARE
+            && 2 * surplusShare * (double) excessNs >= MAX_EXCESS_NS;
+    if (isOverloaded
+        || (isLasting && hasEarlyRate && hasManyVisits && surplusShare >= EARLY_SURPLUS_SHARE)) {
+      relieveShard(current.sample);
+      endSpan();
+    } else if (hasExcess && surplusShare < MIN_SURPLUS_SHARE) {
       excessNs = 0;
       endSpan();
+    } else if (isLasting || (excessNs <= 0 && !hasEarlyRate)) {
+      endSpan();
     }
+  }
+
+  private boolean hasVisitRate(int visitsPerSecond, long startNs, long startVisitCount) {
+    return (double) (visitCount - startVisitCount) * 1e9
+        > (double) visitsPerSecond * (double) (scheduler.getNowNs() - startNs);
   }
 
   /** Events that wait behind a move would keep the counter, and so delay its split. */
   private void relieveShard(VisitSample visits) {
     isSplitting = true;
+    excessNs = 0;
     splitter.splitCounters(() -> {
       isSplitting = false;
       visits.spreadSubtrees(moves);

@@ -96,7 +96,7 @@ final class VisitSample {
   }
 
   /**
-   * Returns the topmost sampled context above {@code context} that is not common and has a parent,
+   * Returns the topmost sampled context above {@code context} that is not common and is a member,
    * or null if {@code context} is not such a one.
    */
   private @Nullable ContextKey findRoot(ContextKey context) {
@@ -104,12 +104,19 @@ final class VisitSample {
     for (ContextKey next = context; isMovable(next); ) {
       ContextKey parent = tree.findParent(next);
       if (parent == null) {
-        break;
+        return isSeparatedMember(next) ? next : root;
       }
       root = next;
       next = parent;
     }
     return root;
+  }
+
+  /** A split by size takes the members of a large owner to one other shard, and not by hash. */
+  private boolean isSeparatedMember(ContextKey context) {
+    return tree.isResident(context)
+        && leader.getLinks().getShardLayout().getDefaultShard(context) != leader.getShard()
+        && tree.listOwners(context, 2).size() == 1;
   }
 
   private boolean isMovable(ContextKey context) {

@@ -212,6 +212,30 @@ class SpreadingTest {
   }
 
   @Test
+  void lastingSkewSpreadsWhileTheLoopHasTimeToSpare() {
+    createTree(2 * NODE_COUNT, /* visitorCount= */ 11, /* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
+
+    sendEvents(/* eventsPerMs= */ 4, 3_000, this::submitIncrement).forEach(Outcome::getOrThrow);
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  /** A split by size leaves members on one shard, without their owner. */
+  @Test
+  void membersWhoseOwnerLivesElsewhereSpreadWithTheirSubtrees() {
+    createTree(FEW_VISITORS, /* commitsInOnePhase= */ true);
+    ContextMoveRequest move = new ContextMoveRequest(StoredNames.getContextKey(root), 1, 0);
+    Clusters.runOnLeader(cluster, 1, ContextMoveRequest.COMMAND, move);
+    runEvents(100);
+    assertThat(cluster.findHomeShard(root)).isOne();
+
+    spreadRootShard();
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  @Test
   void slowShardSpreadsAtAnyRateThatSaturatesIt() {
     createTree(2 * NODE_COUNT, /* visitorCount= */ 11, /* commitsInOnePhase= */ false);
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5));
@@ -229,9 +253,11 @@ class SpreadingTest {
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
     runEvents(200);
 
-    submitEvents(STEP_EVENTS_PER_MS, 1_500, this::submitIncrement);
+    submitEvents(STEP_EVENTS_PER_MS, 2_000, this::submitIncrement);
 
-    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+    assertThat(branches)
+        .filteredOn(branch -> cluster.findHomeShard(branch) != 0)
+        .hasSizeGreaterThan(BRANCH_COUNT / 4);
   }
 
   @Test
