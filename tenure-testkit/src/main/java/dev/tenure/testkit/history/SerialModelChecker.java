@@ -22,7 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class SerialModelChecker<S, C> {
   private static final int MAX_PREFIX_COUNT = 2_000_000;
 
+  /**
+   * The bounds on {@link #lookAhead} of successive searches. Most histories have an order near that
+   * of resolution, and each operation that a fault has kept pending doubles the unbounded search.
+   */
+  private static final int[] LOOK_AHEADS = {12, 24, Integer.MAX_VALUE};
+
   private final SerialModel<S, C> model;
+
+  /** By how many indexes an operation can be ordered ahead of the first unordered one. */
+  private final int lookAhead;
 
   /** In order of resolution, which is nearly the serial order and so is tried first. */
   private final List<Operation<C>> operations;
@@ -32,8 +41,9 @@ public final class SerialModelChecker<S, C> {
 
   private record Frame<S>(Prefix<S> prefix, Iterator<Integer> candidates) {}
 
-  private SerialModelChecker(SerialModel<S, C> model, List<Operation<C>> history) {
+  private SerialModelChecker(SerialModel<S, C> model, List<Operation<C>> history, int lookAhead) {
     this.model = model;
+    this.lookAhead = lookAhead;
     this.operations =
         history.stream()
             .filter(Operation::isExecuted)
@@ -47,10 +57,20 @@ public final class SerialModelChecker<S, C> {
    */
   public static <S, C> void checkHistory(
       List<Operation<C>> history, SerialModel<S, C> model, S initialState) {
-    new SerialModelChecker<>(model, history).searchOrder(new Prefix<>(new BitSet(), initialState));
+    Violation violation = null;
+    for (int lookAhead : LOOK_AHEADS) {
+      violation =
+          new SerialModelChecker<>(model, history, lookAhead)
+              .searchOrder(new Prefix<>(new BitSet(), initialState));
+      if (violation == null) {
+        return;
+      }
+    }
+    throw Objects.requireNonNull(violation);
   }
 
-  private void searchOrder(Prefix<S> empty) {
+  /** Returns null if an order was found. */
+  private @Nullable Violation searchOrder(Prefix<S> empty) {
     Set<Prefix<S>> visited = new HashSet<>();
     ArrayDeque<Frame<S>> stack = new ArrayDeque<>();
     stack.push(createFrame(empty));
@@ -58,9 +78,9 @@ public final class SerialModelChecker<S, C> {
     while (longest.ordered().cardinality() < operations.size()) {
       Frame<S> frame = stack.peek();
       if (frame == null) {
-        throw describeFailure("no serial order exists", longest);
+        return describeFailure("no serial order exists", longest);
       } else if (visited.size() > MAX_PREFIX_COUNT) {
-        throw describeFailure(
+        return describeFailure(
             "no serial order was found within " + MAX_PREFIX_COUNT + " search states", longest);
       } else if (!frame.candidates().hasNext()) {
         stack.pop();
@@ -72,6 +92,7 @@ public final class SerialModelChecker<S, C> {
         longest = next.ordered().cardinality() > longest.ordered().cardinality() ? next : longest;
       }
     }
+    return null;
   }
 
   /**
@@ -94,7 +115,7 @@ public final class SerialModelChecker<S, C> {
     List<Integer> candidates = new ArrayList<>();
     int first = prefix.ordered().nextClearBit(0);
     for (int index = first;
-        index < operations.size();
+        index < operations.size() && index - first <= lookAhead;
         index = prefix.ordered().nextClearBit(index + 1)) {
       if (operations.get(index).sentNs() <= operations.get(first).resolvedNs()) {
         candidates.add(index);
