@@ -22,6 +22,8 @@ Two things provably cannot matter, and are left out so that the commonest change
 | Run only the slice at a read | Sound, and needs the fewest confirmations, but the slicer would have to generate valid code, and upgraded values could change |
 
 **Cost.** More confirmations: an added validation needs one. A constructor that uses the event supplies no component, where it supplied those that did not depend on it. Between an upgrade and the next deployment, a default from the clock still differs between reads.
-The hash does not see a nested record's implicit `toString` or `hashCode`, which a default would have to reach through the JDK.
+
+**A gap in that fix,** found by another independent tester: the JDK reads ordinals, names and components without an instruction that names their class. `Collections.max(levels)` went from `HIGH` to `LOW` when the constants were reordered.
+So if the code passes anything but strings and numbers to the JDK, the names and order of the members of the record's types count too. An appended constant stays free.
 
 **Tests.** `SuppliedComponentTest`, `ExactReadsTest.addedValidationErasesNoSuppliedComponent` and `removedDefaultChangesNoPendingTimer`, and `UpgradedDescriptorTest`. The model fails if an unconfirmed deployment takes a default from a field, a timer or a message, and passed the fresh seeds 7300000 to 7301999.

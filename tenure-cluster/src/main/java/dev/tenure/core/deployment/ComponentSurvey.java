@@ -1,5 +1,6 @@
 package dev.tenure.core.deployment;
 
+import java.util.Collections;
 import dev.tenure.Tenure;
 import dev.tenure.core.execution.Drop;
 import dev.tenure.core.value.ClassFiles;
@@ -42,10 +43,31 @@ final class ComponentSurvey {
   /**
    * @param codeHash the hash of the {@link ConstructorCode}, and of the code that it can run
    * @param isDeterministic whether that code uses neither the event nor a context's mutable state
+   * @param exposedTypes the types in the record, by stored name, if that code passes values to the
+   *     JDK, which reads ordinals, names and components without an instruction that names them
    */
-  record Computation(int codeHash, boolean isDeterministic) {}
+  record Computation(int codeHash, boolean isDeterministic, Map<String, Shape> exposedTypes) {
+    /** Returns whether {@code next} computes the same from every value that is stored. */
+    boolean isKeptBy(@Nullable Computation next) {
+      return next != null
+          && codeHash == next.codeHash
+          && isDeterministic == next.isDeterministic
+          && exposedTypes.entrySet().stream()
+              .allMatch(type -> type.getValue().isKeptBy(next.exposedTypes.get(type.getKey())));
+    }
+  }
+
+  /** The Java names of an enum's constants or of another type's fields, in their order. */
+  record Shape(String className, boolean isEnum, List<String> memberNames) {
+    boolean isKeptBy(@Nullable Shape next) {
+      return isEnum && next != null
+          ? Collections.indexOfSubList(next.memberNames, memberNames) == 0
+          : equals(next);
+    }
+  }
 
   private static final String TENURE_NAME = Type.getInternalName(Tenure.class);
+  private static final Type STRING_TYPE = Type.getType(String.class);
 
   /** The methods that the JDK calls on a value that it is given. */
   private static final Set<String> CALLBACK_NAMES =
@@ -84,8 +106,11 @@ final class ComponentSurvey {
     byte[] classFile = Objects.requireNonNull(classFiles.get(field.getDeclaringClass().getName()));
     MethodNode code = ConstructorCode.extractCode(classFile, field);
     boolean isDeterministic = streamInstructions(code).noneMatch(this::usesEventOrContext);
+    Map<String, Shape> exposedTypes =
+        streamInstructions(code).anyMatch(this::passesValueToJdk)
+            ? describeShapes(field.getDeclaringClass())
+            : Map.of();
     addCallbacks(code, field.getDeclaringClass());
-    // The name of a constant is all that code can learn of an enum without naming its class.
     List<Integer> hashes =
         streamInstructions(code)
             .flatMap(node -> Stream.ofNullable(findInspectedEnum(node)))
@@ -100,7 +125,43 @@ final class ComponentSurvey {
                     .computeHash())
             .toList();
     return new Computation(
-        Objects.hash(findReachableCode(code).computeHash(), hashes), isDeterministic);
+        Objects.hash(findReachableCode(code).computeHash(), hashes), isDeterministic, exposedTypes);
+  }
+
+  private boolean passesValueToJdk(AbstractInsnNode instruction) {
+    return switch (instruction) {
+      case InvokeDynamicInsnNode call -> hasObjectParameter(call.desc);
+      case MethodInsnNode call when !classesByInternalName.containsKey(call.owner) ->
+          hasObjectParameter(call.desc)
+              || (call.getOpcode() != Opcodes.INVOKESTATIC
+                  && !call.name.equals(ConstantDescs.INIT_NAME)
+                  && !call.owner.equals(STRING_TYPE.getInternalName()));
+      default -> false;
+    };
+  }
+
+  private static boolean hasObjectParameter(String descriptor) {
+    return Arrays.stream(Type.getArgumentTypes(descriptor))
+        .anyMatch(type -> type.getSort() >= Type.ARRAY && !type.equals(STRING_TYPE));
+  }
+
+  private Map<String, Shape> describeShapes(Class<?> recordClass) {
+    return listValueClasses(recordClass).stream()
+        .filter(type -> type != recordClass && classFiles.containsKey(type.getName()))
+        .distinct()
+        .collect(Collectors.toMap(StoredNames::getStoredName, this::describeShape));
+  }
+
+  /** Reads the class file, since reflection does not promise the order of declaration. */
+  private Shape describeShape(Class<?> type) {
+    ClassNode node = ClassFiles.parseClass(Objects.requireNonNull(classFiles.get(type.getName())), 0);
+    return new Shape(
+        type.getSimpleName(),
+        type.isEnum(),
+        node.fields.stream()
+            .filter(field -> type.isEnum() ? (field.access & Opcodes.ACC_ENUM) != 0 : !Modifier.isStatic(field.access))
+            .map(field -> field.name)
+            .toList());
   }
 
   private ReachableCode findReachableCode(MethodNode code) {

@@ -92,7 +92,7 @@ final class SuppliedComponentCheck {
           "would differ between reads of a stored value that lacks it, since the constructor uses the event or a context. Move that code to where the record is created.",
           "To let such values read 0, false or null");
       return true;
-    } else if (running != null && !running.equals(next)) {
+    } else if (running != null && !running.isKeptBy(next)) {
       reportChange(type.storedName(), member.displayName());
     }
     return false;

@@ -159,6 +159,38 @@ class SuppliedComponentTest {
         .contains("--drop Order.tax");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          enum Part { LOW, HIGH }  | enum Part { HIGH, LOW }                     | ("" + Collections.max(parts)).length()| true
+          enum Part { LOW, HIGH }  | enum Part { @StoredAs("LOW") MINOR, HIGH }  | ("" + parts).length()             | true
+          record Part(int count) {} | record Part(int count, String note) {}     | Objects.hash(parts)               | true
+          enum Part { LOW, HIGH }  | enum Part { LOW, HIGH, TOP }                | ("" + parts).length()             | false
+          record Part(int count) {} | record Part(int count, String note) {}     | 7                                 | false
+          """)
+  void changeOfATypeThatADefaultPassesToTheJdkNeedsConfirmation(
+      String declaration, String changedDeclaration, String rank, boolean needsConfirmation) {
+    String members =
+        """
+        public %s
+        public record Order(List<Part> parts%s) { public Order { %s } }
+        Order order;
+        """;
+    String constructor = "if (rank == 0) { rank = " + rank + "; }";
+    cluster = compileMembers(members.formatted(declaration, "", "")).startCluster(1);
+    compileMembers(members.formatted(declaration, ", long rank", constructor)).deploy(cluster);
+    CompiledVersion changed =
+        compileMembers(members.formatted(changedDeclaration, ", long rank", constructor));
+
+    if (needsConfirmation) {
+      assertThat(changed.tryDeploy(cluster)).contains("--drop Order.rank");
+    } else {
+      changed.deploy(cluster);
+    }
+  }
+
   @Test
   void defaultOfAComponentThatAnotherDefaultReadsCountsForBoth() {
     String constructor = "if (rate == 0) { rate = %d; } if (tax == 0) { tax = cents * rate; }";
