@@ -127,7 +127,8 @@ final class ClassChanges {
   /** Returns whether the running version computes the component, and the next may do otherwise. */
   boolean changesComputation(String className, String memberName) {
     ComponentSurvey.Computation computation = running.findComputation(className, memberName);
-    return computation != null && !computation.isKeptBy(next.findComputation(className, memberName));
+    return computation != null
+        && !computation.isKeptBy(next.findComputation(className, memberName));
   }
 
   boolean losesComparable(StoredClass type) {

@@ -1,6 +1,5 @@
 package dev.tenure.core.deployment;
 
-import java.util.Collections;
 import dev.tenure.Tenure;
 import dev.tenure.core.execution.Drop;
 import dev.tenure.core.value.ClassFiles;
@@ -17,6 +16,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -154,12 +154,16 @@ final class ComponentSurvey {
 
   /** Reads the class file, since reflection does not promise the order of declaration. */
   private Shape describeShape(Class<?> type) {
-    ClassNode node = ClassFiles.parseClass(Objects.requireNonNull(classFiles.get(type.getName())), 0);
+    ClassNode node =
+        ClassFiles.parseClass(Objects.requireNonNull(classFiles.get(type.getName())), 0);
     return new Shape(
         type.getSimpleName(),
         type.isEnum(),
         node.fields.stream()
-            .filter(field -> type.isEnum() ? (field.access & Opcodes.ACC_ENUM) != 0 : !Modifier.isStatic(field.access))
+            .filter(field ->
+                type.isEnum()
+                    ? (field.access & Opcodes.ACC_ENUM) != 0
+                    : !Modifier.isStatic(field.access))
             .map(field -> field.name)
             .toList());
   }
