@@ -60,7 +60,7 @@ final class ComponentSurvey {
   /** The Java names of an enum's constants or of another type's fields, in their order. */
   record Shape(String className, boolean isEnum, List<String> memberNames) {
     boolean isKeptBy(@Nullable Shape next) {
-      return isEnum && next != null
+      return (isEnum && next != null)
           ? Collections.indexOfSubList(next.memberNames, memberNames) == 0
           : equals(next);
     }

@@ -31,7 +31,7 @@ class SerialModelCheckerTest {
   void ordersAnOperationLongBeforeItsResolution() {
     addOperation(1, 0, 1000, Status.COMMITTED, 1);
     for (int index = 0; index < 50; index++) {
-      addOperation(0, 10 * index, 10 * index + 5, Status.COMMITTED, 1);
+      addOperation(0, 10L * index, 10L * index + 5, Status.COMMITTED, 1);
     }
     SerialModelChecker.checkHistory(history, COUNTER, 0);
   }
