@@ -255,7 +255,11 @@ class RegistrationSiteIT {
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("output").toFile())
             .start();
-    await().atMost(TIMEOUT).until(() -> !script.isAlive() || readOutput().contains("Sign in at"));
+    // The line is written in several parts.
+    Pattern completeLine = Pattern.compile("Sign in at \\S+\\n");
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> !script.isAlive() || completeLine.matcher(readOutput()).find());
     siteUrl = findInOutput("Sign in at (\\S+)");
     client = TenureClient.connect(directory.resolve("cluster/cluster.json"));
   }
