@@ -54,7 +54,7 @@ Between machines, 18 had 5 elections in 65 s. Ten had 38 in 100 s, on a ladder t
 Busy shards are exempt from the limits for a mild fault, and that was kept: a machine with a steal of 2 cores that led its share had a mean of 442 ms, against 139 on one with six shards.
 
 On 40 machines, one with a steal of 1.8 cores led seven shards and refused 2,000 requests/s for 40 s, while its loops ran for a third of the time, like the median one. CPU time does not show that saturation.
-A loop that has refused for three samples now reports itself as saturated, and for up to a minute as having no room (`RefusalPressure`). If all wait for one hot shard, all report that, and nothing moves. This was tested in the simulator only.
+A loop that has refused in two samples now reports itself as saturated for three, and for up to a minute as having no room (`RefusalPressure`). If all wait for one hot shard, all report that, and nothing moves. At first only a sample with a refusal counted, but refusals come in bursts, so no handover was confirmed. This was tested in the simulator only.
 The same run had 23 elections in 30 s at 20,000/s, 12 of them returns. They were left: no second had a p99 above 135 ms, against a median of 76.
 
 ## A handover

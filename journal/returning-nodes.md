@@ -36,6 +36,7 @@ These are single runs, on loopback and without a history check. Nothing was refu
 - The spool gained nothing in the run above: a node had 32 MB of data and missed 48 MB of entries, so the leaders wrote 1,700 blocks and then sent snapshots. The seconds of the outage had a p99 of 16 to 28 ms.
   It gains where the data is larger than what was missed. Simulated, a follower that missed 4 of 12 MiB gets no snapshot; no real run of that size was made.
 - Leaders wait for the rest of the warm-up. In these runs it ended before their delay did.
+- A node that becomes able to lead late has all its shards back after 10 s instead of 6.
 - A rolling upgrade takes 10 to 30 s longer for each node. `cluster restart` does not wait.
 
 ## Between machines

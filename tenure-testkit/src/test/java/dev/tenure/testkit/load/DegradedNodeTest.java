@@ -304,9 +304,8 @@ class DegradedNodeTest {
     load.runPhase(RATE, 8_000);
 
     assertThat(listDegradedNodes()).isEqualTo(cell.subList(0, 2));
-    // The other slow node gets one of the shards if the handover precedes its diagnosis.
-    assertThat(cell.stream().map(DegradedNodeTest::countLedShards).toList())
-        .isIn(List.of(0L, 2L, 4L), List.of(2L, 0L, 4L), List.of(0L, 3L, 3L), List.of(3L, 0L, 3L));
+    assertThat(cell).map(DegradedNodeTest::countLedShards).containsExactlyInAnyOrder(0L, 2L, 4L);
+    assertThat(countLedShards(cell.getLast())).isEqualTo(4);
   }
 
   @Test
