@@ -65,6 +65,10 @@ The main job on 40 real processes and 24 busy cores, in single unchecked runs of
 The later seconds vary from 12 to 31 ms in both, so one run does not show whether they differ.
 
 On 20 processes, `administration` spread nothing. **`general_education` pays for it:** its 222 contexts have rosters of thousands, and two seconds had a p99 of 220 and 244 ms while they moved. Of the next seven, five had 14 to 16 ms, and two 114 and 43.
+Without the early spreading, its worst second was 104 ms. In another simulation, `batch_jobs` had a p99 of 107 ms with it, 99 without, and 97 with no spreading at all.
+
+With fixed charges and 20,000 sections on 160 shards, all moved between the second and the sixth second at 20,000/s, at a p99 of 245 to 338 ms. The step to 200,000/s then had a p99 of 24 ms in its first second, and refused nothing.
+That transition is not invisible: the largest course has over a thousand sections, and stops for its whole move. Smaller pieces of one subtree would be the next step.
 
 ## The trigger
 Each 50 ms adds the loop's CPU time, less 70% of the period, to an *excess*. While the loop's input queues, its CPU time counts three times.

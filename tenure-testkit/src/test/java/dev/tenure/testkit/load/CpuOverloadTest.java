@@ -153,16 +153,39 @@ class CpuOverloadTest {
     /** The counter is split, after which only the offered load bounds the goodput. */
     @Test
     void counterIsSplitBeforeThreefoldLoadIsRefused() {
-      List<Long> initialFailureCounts = countLeaderFailures();
-      Phase onset = load.runPhase(3 * ONE_PHASE_CAPACITY, 2_000, 5);
-      Phase relieved = load.runPhase(3 * ONE_PHASE_CAPACITY, 4_000, 5);
-      load.awaitOutcomes();
-
-      assertThat(List.of(onset, relieved)).flatMap(phase -> phase.failureReasons).isEmpty();
-      assertThat(relieved.maxLatencyMs).isLessThan(1_000);
-      assertThat(countLeaderFailures()).isEqualTo(initialFailureCounts);
-      assertThat(getCount("shares.splits")).isOne();
+      assertSplitRelievesThreefoldLoad(ONE_PHASE_CAPACITY);
     }
+  }
+
+  @Nested
+  @TenureTest(
+      value = CounterGroup.class,
+      nodeCount = 8,
+      placement = PlacementPolicy.SCATTER,
+      disabledFeatures = "one-phase-commit")
+  class WithBalancerAndShares {
+    @Test
+    void counterIsSplitBeforeThreefoldLoadIsRefused() {
+      assertSplitRelievesThreefoldLoad(CAPACITY);
+    }
+  }
+
+  private void assertSplitRelievesThreefoldLoad(int capacity) {
+    List<Long> initialFailureCounts = countLeaderFailures();
+    Phase onset = load.runPhase(3 * capacity, 2_000, 5);
+    Phase relieved = load.runPhase(3 * capacity, 4_000, 5);
+    Phase recovery = load.runPhase(capacity * 8 / 10, 2_000);
+    Phase recovered = load.runPhase(capacity * 8 / 10, 500);
+    load.awaitOutcomes();
+
+    assertThat(List.of(onset, relieved, recovery, recovered))
+        .flatMap(phase -> phase.failureReasons)
+        .isEmpty();
+    assertThat(relieved.maxLatencyMs).isLessThan(1_000);
+    assertThat(load.getMaxPendingCount()).isLessThan(4 * capacity);
+    assertThat(recovered.maxLatencyMs).isLessThan(NORMAL_LATENCY_MS);
+    assertThat(countLeaderFailures()).isEqualTo(initialFailureCounts);
+    assertThat(getCount("shares.splits")).isOne();
   }
 
   private void assertThreefoldLoadKeepsGoodput(

@@ -53,6 +53,12 @@ class SpreadingTest {
   }
 
   private void createTree(int nodeCount, int visitorCount, boolean commitsInOnePhase) {
+    createTreeWithNewLeaders(nodeCount, visitorCount, commitsInOnePhase);
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private void createTreeWithNewLeaders(
+      int nodeCount, int visitorCount, boolean commitsInOnePhase) {
     ProtocolOptions options =
         ProtocolOptions.parse(commitsInOnePhase ? List.of() : List.of("one-phase-commit"));
     cluster =
@@ -71,8 +77,6 @@ class SpreadingTest {
           new ContextMoveRequest(StoredNames.getContextKey(visitors.get(shard - 1)), shard, 0);
       Clusters.runOnLeader(cluster, shard, ContextMoveRequest.COMMAND, move);
     }
-    // The leaders are then no longer new.
-    cluster.runFor(Duration.ofSeconds(1));
   }
 
   @ParameterizedTest
@@ -231,6 +235,16 @@ class SpreadingTest {
     assertThat(cluster.findHomeShard(root)).isOne();
 
     spreadRootShard();
+
+    branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  @Test
+  void overloadOfANewLeaderByFiveShardsSpreadsWithoutRefusals() {
+    createTreeWithNewLeaders(NODE_COUNT, FEW_VISITORS, /* commitsInOnePhase= */ false);
+    cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST.multipliedBy(5).dividedBy(4));
+
+    runEvents(2_000);
 
     branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
   }
