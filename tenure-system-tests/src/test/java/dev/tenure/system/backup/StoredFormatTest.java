@@ -145,6 +145,8 @@ class StoredFormatTest {
     StoredMessagesTest.writeFixture(
         fixture, Files.createDirectory(workDirectory.resolve("messages")));
     StoredGrowthTest.writeFixture(fixture, Files.createDirectory(workDirectory.resolve("growth")));
+    StoredRefusalsTest.writeFixture(
+        fixture, Files.createDirectory(workDirectory.resolve("refusals")));
   }
 
   /** Returns the units of a system context, from the leaders of all shards. */
