@@ -8,4 +8,4 @@
 
 **Cost.** On a full node with few shards a backup tolerates less lag than the 32 MiB for each: 30 MiB in all with a heap of 512 MiB.
 
-**Tests.** `BackupStreamTest.streamsOfANodeShareOneLimit`, `MixedLoadIT`.
+**Tests.** `BackupStreamTest.streamsOfANodeShareOneLimit`, `MixedLoadIT`. Since leaders write the streams to their disks, a stalled command does not reach that limit, and only simulated tests do.

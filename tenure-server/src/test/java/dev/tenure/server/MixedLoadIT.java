@@ -85,6 +85,7 @@ class MixedLoadIT {
                 Cabinet.TOPIC, "reader" + index, byte[].class, _ -> recipients.add(index)));
     fillStorage(cabinets);
     openStalledBackup();
+    overwriteUntilSpooled(cabinets);
 
     retryingClient.call(owner, Cabinet::publishDocument, MESSAGE_BYTES);
     List<CompletableFuture<? extends Outcome<?>>> requests = new ArrayList<>();
@@ -97,14 +98,6 @@ class MixedLoadIT {
 
     cluster.assertNodesAnswer();
     assertThat(outcomeCounts).containsKey("committed");
-    // The overwrites exceed the memory for the backup, however few of the load's have committed.
-    for (int round = 0; round < 4; round++) {
-      putDocuments(cabinets, 0);
-    }
-    assertThat(new ClusterOperator(session).fetchStatus().sumCounters())
-        .hasEntrySatisfying(
-            "backup.spooled_bytes",
-            count -> assertThat(count).isGreaterThan(CABINET_COUNT * DOCUMENT_BYTES));
     waitUntil(() -> recipients.size() == SUBSCRIPTION_COUNT, "every subscription has the message");
     for (Ref<Cabinet> cabinet : cabinets) {
       repeatUntilCommitted(() -> client.submit(cabinet, Cabinet::clearDocuments));
@@ -147,6 +140,21 @@ class MixedLoadIT {
         .forEach(shard -> arguments.put(shard, writer -> writer.writeInt(shard).writeLong(1)));
     assertThat(session.runOnLeaders("backup-open", arguments, TIMEOUT).values())
         .allMatch(AdminResult::isSuccess);
+  }
+
+  /**
+   * Overwrites documents until the backup's files exceed one node's storage limit. The copy of the
+   * data cannot, so they have taken writes, although nothing reads them.
+   */
+  private void overwriteUntilSpooled(List<Ref<Cabinet>> cabinets) throws IOException {
+    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+    Map<String, Long> gauges;
+    do {
+      assertThat(System.nanoTime()).as("the time until writes are spooled").isLessThan(deadlineNs);
+      putDocuments(cabinets, 0);
+      gauges = new ClusterOperator(session).fetchStatus().sumGauges();
+    } while (gauges.get("backup.spool_bytes")
+        <= gauges.get("store.limit_bytes") / cluster.processes.getNodes().size());
   }
 
   /** Submits requests for three seconds, whatever their outcomes. */

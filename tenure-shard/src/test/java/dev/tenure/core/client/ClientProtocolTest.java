@@ -718,7 +718,9 @@ class ClientProtocolTest {
     cluster.isReceivingLargeReply = false;
     cluster.replyUnlogged(0, Reply.Status.COMMITTED);
     assertStatuses(COMMITTED);
-    cluster.runFor(50);
+    cluster.runFor(19);
+    assertThat(cluster.sent).hasSize(2);
+    cluster.runFor(1);
     assertThat(cluster.sent).hasSize(3);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BacklogTest {
@@ -19,6 +20,14 @@ class BacklogTest {
     runQueue(4_000, factor, 1);
 
     assertThat(firstRefusalMs).isBetween(1_600L, 1_750L);
+    assertThat(lastServedWaitMs).isLessThanOrEqualTo(400);
+  }
+
+  @Test
+  void twofoldOverloadIsRefusedOnceItsWaitReachesOneSecondAndThenWaitsBriefly() {
+    runQueue(4_000, 2, 1);
+
+    assertThat(firstRefusalMs).isBetween(2_000L, 2_010L);
     assertThat(lastServedWaitMs).isLessThanOrEqualTo(400);
   }
 
@@ -85,10 +94,10 @@ class BacklogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1_200, 2_800})
-  void backlogOfAFailoverIsNotRefused(int outageMs) {
+  @CsvSource({"1200, 1500", "2800, 3000"})
+  void backlogOfAFailoverIsNotRefused(int outageMs, int drainMs) {
     runQueue(outageMs, 5, 0);
-    runQueue(3_000, 5, 10);
+    runQueue(drainMs, 5, 10);
 
     assertDrainedWithoutRefusal();
   }
