@@ -1,6 +1,8 @@
 package dev.tenure.testkit.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import dev.tenure.client.TenureClient;
 import dev.tenure.core.map.PlacementPolicy;
@@ -11,7 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 
 /** A thousand clients, each too light to notice an overload by itself, use keys and retries. */
 @TenureTest(value = CounterGroup.class, nodeCount = 5, placement = PlacementPolicy.SCATTER)
@@ -26,8 +29,9 @@ class ManyClientsTest {
   /** About the most keyed events that the nodes commit per second at {@link #MESSAGE_COST}. */
   private static final int CAPACITY = 1_750;
 
-  @Test
-  void fourfoldLoadIsOnlyRefusedAndKeepsGoodputAndRecovers(
+  /** Returns two checks of one run's goodput. That of the target, 80%, is expected to fail. */
+  @TestFactory
+  List<DynamicTest> fourfoldLoadIsOnlyRefusedAndKeepsGoodputAndRecovers(
       SimulatedCluster cluster, Random random) {
     List<TenureClient> clients =
         Stream.generate(cluster::addClient)
@@ -63,10 +67,22 @@ class ManyClientsTest {
                 .distinct())
         .isNotEmpty()
         .allMatch(reason -> reason.startsWith("overloaded"));
-    // Only its shard can refuse a key, which costs a message, so about 85% is the most possible.
-    assertThat(overload.commitCount / 3).as("goodput").isGreaterThan(CAPACITY * 6 / 10);
     assertThat(cluster.getCounters().get("replication.elections_started")).isEqualTo(electionCount);
     assertThat(recovered.failureReasons).isEmpty();
     assertThat(recovered.getP99LatencyMs()).isLessThan(100);
+
+    // Only its shard can refuse a key, which costs a message, so about 85% is the most possible.
+    int goodput = overload.commitCount / 3;
+    return List.of(
+        dynamicTest(
+            "60%", () -> assertThat(goodput).as("goodput").isGreaterThan(CAPACITY * 6 / 10)),
+        dynamicTest("80%", () -> expectMissedTarget(goodput)));
+  }
+
+  private static void expectMissedTarget(int goodput) {
+    assertThat(goodput)
+        .as("goodput; if it meets the target, require that and remove the README's known issue")
+        .isLessThan(CAPACITY * 8 / 10);
+    abort("failed as expected: the goodput is " + goodput);
   }
 }
