@@ -32,7 +32,40 @@ A backlog was refused after 1 s of growth, with exceptions for the compiler, spr
 | a quarter of the speed for 1 s, at 73% load | 562 | **220** | backlog |
 | requests for healthy shards, beside a silent or slow one | 0 | 0 | |
 
-The parts were not switched off one by one; the last column names the limit that the counters showed before. The last row had 4,145 and 961 refusals with the old client, all its own, so parking showed no gain there.
+The last column names the limit that the counters showed before. The last row had 4,145 and 961 refusals with the old client, all its own, so parking showed no gain there.
+
+## Each part by itself
+One part at a time was switched off in a copy of f7c539ee, with the unused seed 4242 and one run for each cell. Cells give the refused requests and the p99 in ms; "=" is the same as with all parts, and an empty cell was not run.
+The send window was either kept from growing beyond its idle size, or fixed at its floor. The event window stayed at 128 or less. Without parking, an event that waits for a send window leaves the event window only as any slow event does.
+The earlier refusal has a growth time of 0.9 s and no minimum wait.
+
+| load | all parts | send window: idle size | send window: floor | no growth of the event window | no parking | earlier refusal | timeout from reading |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 nodes, 25 ms, 20,000/s, half on one counter | 0; 94 | 0; 169 | **3,210; 989** | = | = | = | = |
+| that, with stalls | 0; 409 | 0; **909** | **12,152; 1,063** | 0; 388 | = | = | = |
+| that, while a third of the nodes lose power | 0; 621 | **3,476; 1,000** | **36,971; 1,171** | 0; 620 | 0; 640 | = | = |
+| 3 nodes, 25 ms, 24,000/s evenly | 0; 96 | = | = | **40,570; 1,083** | = | = | = |
+| 8 nodes, 25 ms, half handed down | 0; 91 | = | = | **10,674; 1,036** | = | = | = |
+| twice the capacity for 1 s | 0; 1,237 | 0; 1,225 | 0; 1,212 | = | = | = | = |
+| 1.5 times the capacity for 1.4 s | 0; 862 | | | | | **885**; 738 | |
+| a quarter of the speed for 1 s | 307; 1,463 | 349; 1,452 | 0; 1,165 | = | 391; 1,423 | **622**; 1,106 | = |
+| healthy shards beside a silent one | 0; 12 | = | = | = | 0; 13 | = | = |
+| healthy shards beside a slow one | 0; 18 | 0; 19 | = | = | 0; 19 | 0; 19 | = |
+| those two at 25 ms | 0; 94 and 97 | | | | 0; 95 and 99 | | |
+
+In lasting overloads, the cells give the commits per second and the p99. No outcome was unknown.
+
+| overload | all parts | send window: idle size | send window: floor | no growth of the event window | no parking | earlier refusal | timeout from reading |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| one shard, 4 times, 5 s | 3,597; 1,492 | 3,664; 1,529 | 3,775; 1,362 | = | 3,624; **1,992** | 3,864; 978 | = |
+| all shards, 3.3 times, 6 s | 8,202; 1,535 | = | 8,275; 1,534 | 8,410; 1,510 | 8,278; 1,492 | 9,059; 1,040 | = |
+| starved nodes, 2 ms a message, 20 s | 585; 2,588 | = | = | = | = | **480**; 2,242 | = |
+| starved nodes, 10 ms a message, 20 s | 151; 5,457 | | | | | | = |
+
+- **The growth of the two windows is most of the gain,** each on its own loads. It costs up to 5% of the goodput at the onset of an overload, and a send window at its floor refused nothing after the slow second.
+- **Parking gains nothing where it was meant to:** healthy shards are served as well without it. Its one clear effect is a p99 of 1.5 s instead of 2 in the overload of one shard. It is a candidate for deletion.
+- **The later refusal is a trade.** It absorbs longer bursts and halves the refusals after a slow second. It costs 7 to 10% of the goodput in an overload's first 5 or 6 s, and 500 ms of p99. The burst of 1 s, which the table above credits to the backlog, does not need it.
+- **The timeout from arrival changed no figure** of these loads. `RequestArrivalTest` shows its effect after a pause of 7 s.
 
 ## Cost: the first seconds of a true overload
 Commits in each second, with immediate retries. No outcome was unknown, no leader timed out, and the second second after the overload was normal.
@@ -76,6 +109,7 @@ Removed: the burst factor, the spreading throttle, the backlog's five exceptions
 `Backlog` shrank by a quarter, but `EventWindow` grew by half, and the package from 1,066 to about 1,260 lines. **The goal of less code is missed.**
 
 ## Open
-- A shard's own requests can still be refused after a slow second, while the senders' backlogs drain first.
+- A shard's own requests can still be refused after a slow second, while the senders' backlogs drain first. At four fifths of the capacity, 2 of 6 seeds refused 180 and 304 requests.
+- At four times 10,000/s on all shards, the first 3 s commit about half of that rate. `OverloadOnsetTest` has both as expected failures.
 - A node with one loop cannot see how long a request has waited in its socket.
 - Events that wait behind a move keep up to four slots for each context.
