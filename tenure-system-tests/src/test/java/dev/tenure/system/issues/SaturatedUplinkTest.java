@@ -48,6 +48,15 @@ class SaturatedUplinkTest {
     assertNoOutcomeIsUnknown(bytesPerSecond, requestsPerSecond, argumentBytes, BURST_INTERVAL_NS);
   }
 
+  /** The gaps between these bursts make the client suspect its leaders and search for them. */
+  @ParameterizedTest
+  @CsvSource({"250000, 500, 1000, 600", "500000, 2500, 1000, 300", "250000, 40, 16000, 600"})
+  void noOutcomeIsUnknownOnALinkWithLongGaps(
+      long bytesPerSecond, int requestsPerSecond, int argumentBytes, long burstIntervalMs) {
+    assertNoOutcomeIsUnknown(
+        bytesPerSecond, requestsPerSecond, argumentBytes, burstIntervalMs * 1_000_000);
+  }
+
   @Test
   void noOutcomeIsUnknownOnALinkWithoutBursts() {
     assertNoOutcomeIsUnknown(250_000, 500, 1_000, /* burstIntervalNs= */ 1);

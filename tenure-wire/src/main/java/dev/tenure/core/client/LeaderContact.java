@@ -48,6 +48,9 @@ final class LeaderContact {
   private final ShardRouter router;
   private final RequestWindow window;
 
+  /** The node that the requests of {@link #window} were sent to. */
+  private @Nullable Address destination;
+
   private boolean isConfirmed;
   private boolean isSuspected;
   private boolean isShardRefusing;
@@ -87,6 +90,13 @@ final class LeaderContact {
 
   private boolean isRecentlyConfirmed(long nowNs) {
     return isConfirmed && !isSuspected && nowNs - heardNs < CONFIRMATION_TTL_NS;
+  }
+
+  /**
+   * Keepalives queue behind the requests, so a silence within the window's horizon is no outage.
+   */
+  boolean isInOutage(long nowNs) {
+    return !isFresh(nowNs) && nowNs > aliveNs + window.getHorizonNs();
   }
 
   boolean isMajorityLost(long sinceNs) {
@@ -145,7 +155,8 @@ final class LeaderContact {
   }
 
   void sendRequest(Request request) {
-    network.send(router.getLeader(shard), Channel.CLIENT, request);
+    destination = router.getLeader(shard);
+    network.send(destination, Channel.CLIENT, request);
   }
 
   /** Starts a search if the leader's node is suspected. Call it while answers are expected. */
@@ -232,6 +243,10 @@ final class LeaderContact {
   }
 
   void handleLeaderChange(long nowNs) {
+    // If only the term is new, the requests still queue on the way to that node.
+    if (!router.getLeader(shard).equals(destination)) {
+      window.handleLeaderChange();
+    }
     if (router.getTerm(shard) != term) {
       term = router.getTerm(shard);
       changedNs = nowNs;

@@ -47,9 +47,13 @@ final class RequestWindow {
   /** The {@code pendingCount} is that of the sent requests that have not completed. */
   boolean isFull(int pendingCount, long nowNs) {
     double rate = isLate(nowNs) ? Math.min(unitsPerNs, measureRate(nowNs)) : unitsPerNs;
-    long horizonNs = isLeaderSaturated ? SATURATED_HORIZON_NS : HORIZON_NS + path.getRoundTripNs();
     return pendingCount >= MIN_SIZE
-        && sentSequence - acknowledgedSequence >= MIN_SIZE + rate * horizonNs;
+        && sentSequence - acknowledgedSequence >= MIN_SIZE + rate * getHorizonNs();
+  }
+
+  /** Returns for how long the requests of a full window wait for their acknowledgment. */
+  long getHorizonNs() {
+    return isLeaderSaturated ? SATURATED_HORIZON_NS : HORIZON_NS + path.getRoundTripNs();
   }
 
   /** Returns whether the acknowledgment of the timed request is late. */

@@ -149,7 +149,6 @@ final class ShardClient {
   /** Events of the previous term may never be answered, so each sent request needs another copy. */
   void handleLeaderChange(long nowNs) {
     contact.handleLeaderChange(nowNs);
-    window.handleLeaderChange();
     windowOpenNs = nowNs;
     for (PendingRequest request : sent) {
       request.resetBackoff(nowNs);
@@ -167,7 +166,7 @@ final class ShardClient {
     } else {
       contact.refreshContact(nowNs);
     }
-    if (!contact.isFresh(nowNs)) {
+    if (contact.isInOutage(nowNs)) {
       windowOpenNs = nowNs;
     }
     abandonRequests(
@@ -452,6 +451,7 @@ final class ShardClient {
 
   private void resendDueRequests(long nowNs) {
     boolean isSlow = contact.isLeaderLoaded() || nowNs < totals.slowUntilNs;
+    boolean hasQueuedMisdirectedRequests = false;
     for (PendingRequest request : sent) {
       long delayNs =
           isSlow && !contact.wasInterruptedAfter(request.sendSequence) ? SLOW_RESEND_DELAY_NS : 0;
@@ -459,9 +459,12 @@ final class ShardClient {
           && request.getAgeNs(nowNs) < PendingRequest.MIN_BACKOFF_NS - PROBE_LEAD_NS) {
         break;
       }
-      if (!request.isMisdirected() && !window.isAcknowledged(request.sendSequence)) {
+      if (!window.isAcknowledged(request.sendSequence)) {
         // No later message has been answered either, so it may be queued and not lost.
-        if (request.isResendDue(delayNs, nowNs + PROBE_LEAD_NS)) {
+        if (request.isMisdirected()) {
+          hasQueuedMisdirectedRequests = true;
+          contact.probeIfDue(nowNs);
+        } else if (request.isResendDue(delayNs, nowNs + PROBE_LEAD_NS)) {
           contact.probeUnlessHeardSince(nowNs - PROBE_LEAD_NS, nowNs);
           request.postponeResendUntil(nowNs + PROBE_LEAD_NS - delayNs);
         }
@@ -477,7 +480,7 @@ final class ShardClient {
         }
       }
     }
-    hasMisdirectedRequests = false;
+    hasMisdirectedRequests = hasQueuedMisdirectedRequests;
   }
 
   /** A second copy would make the client ignore the unlogged reply that it is receiving. */
