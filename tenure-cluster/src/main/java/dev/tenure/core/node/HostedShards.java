@@ -68,6 +68,12 @@ final class HostedShards implements LocalShards {
   }
 
   @Override
+  public boolean wasLatelySaturated() {
+    return host.getLeaders().stream()
+        .anyMatch(leader -> leader.getLeaderTerm().getTicker().wasLatelySaturated());
+  }
+
+  @Override
   public void splitShard(int shard, int destinationShard, long byteCount) {
     ShardLeader leader = host.getLeader(shard);
     if (leader != null) {

@@ -86,6 +86,10 @@ final class LoadMonitor {
     int minBusyPercent =
         refusals.recordSample(
             environment.counters().getCounter("admission.overload_refusals").getValue());
+    if (shards.wasLatelySaturated()) {
+      // A starved loop has no room, although it uses little CPU time and may not refuse yet.
+      minBusyPercent = Math.max(minBusyPercent, LoadRules.MIN_BUSY_PERCENT);
+    }
     boolean isReady =
         !environment.process().isWarmingUp()
             && replicas.stream().allMatch(status -> status.leader() == null || status.isCaughtUp());

@@ -24,6 +24,9 @@ public interface LocalShards {
   /** Returns a count that increases with each event that this node serves as the shard's leader. */
   long getEventCount(int shard);
 
+  /** Returns whether the timers of a leader on this loop were late within the last second. */
+  boolean wasLatelySaturated();
+
   /**
    * Starts to move about {@code byteCount} bytes of contexts to {@code destinationShard}, unless
    * this node is already splitting, or does not lead, {@code shard}.
