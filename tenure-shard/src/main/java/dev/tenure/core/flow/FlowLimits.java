@@ -50,7 +50,6 @@ public record FlowLimits(
     long maxOverloadWaitNs,
     long minOverloadWaitNs,
     long maxGrowthNs,
-    long maxDrainNs,
     long maxWaitNs,
     long resendIntervalNs,
     int maxResendBurst) {
@@ -72,7 +71,6 @@ public record FlowLimits(
           /* maxOverloadWaitNs= */ Duration.ofMillis(400).toNanos(),
           /* minOverloadWaitNs= */ Duration.ofSeconds(1).toNanos(),
           /* maxGrowthNs= */ Duration.ofMillis(1_500).toNanos(),
-          /* maxDrainNs= */ Duration.ofSeconds(6).toNanos(),
           /* maxWaitNs= */ Duration.ofSeconds(3).toNanos(),
           /* resendIntervalNs= */ Duration.ofMillis(20).toNanos(),
           /* maxResendBurst= */ 16);
