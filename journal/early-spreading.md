@@ -51,6 +51,16 @@ A move prepares the hash shard of each of its contexts, and took about 300 ms be
 **That failed on real machines** (998a3aed). They are slower at a move than the rig, so nearly all ran at once. On 10 machines at 80,000/s the stopped events filled every coordinator's window, the whole cluster answered 6,000/s for a second, and 168,000 requests were refused.
 Now two moves run at a time, and one for each eight shards, up to 16, only while requests wait for 100 ms. The later tables with a pace are of that earlier build.
 
+**Cost.** Large subtrees leave later at this pace. `SpreadingTest.largeSubtreesLeaveAShardWhileItIsOverloaded` has 40 subtrees of 502 contexts, at twice the shard's capacity:
+
+| build | the test's bound |
+| --- | --- |
+| 998a3aed | All subtrees on their hash shards after 1.5 s |
+| df605fc8 | Over a quarter of the roots away after 2 s. An independent review found that far too loose |
+| since then | All subtrees, with every member, on their hash shards after **2.2 s**, while the requests go on |
+
+Sampled every 100 ms, the first subtree has moved after 1 s, 8 of the 40 are on their hash shards after 1.5 s, 38 after 2 s, and all after 2.1 s.
+
 ## Before saturation
 On 40 machines a step to 60,000/s saturated the hot loop at once, and its moves then gave a p99 of 2.1 s. At 20,000/s it had had time to spare for 35 s.
 So a shard also spreads after 2 s with 2,500 visits a second, if half of its loop's load is visits beyond the ordinary ones. The main job does that in its first seconds.

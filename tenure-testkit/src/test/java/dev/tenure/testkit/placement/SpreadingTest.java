@@ -267,11 +267,15 @@ class SpreadingTest {
     cluster.awaitLeader(0).setMessageCost(SATURATING_MESSAGE_COST);
     runEvents(200);
 
-    submitEvents(STEP_EVENTS_PER_MS, 2_000, this::submitIncrement);
+    submitEvents(STEP_EVENTS_PER_MS, 2_200, this::submitIncrement);
 
-    assertThat(branches)
-        .filteredOn(branch -> cluster.findHomeShard(branch) != 0)
-        .hasSizeGreaterThan(BRANCH_COUNT / 4);
+    for (Ref<TreeNode> branch : branches) {
+      int shard = client.getHashShard(branch);
+      assertSubtreeIsOn(branch, shard);
+      assertThat(listChildren(listChildren(branch, 0, 1).getFirst(), 0, 500))
+          .extracting(cluster::findHomeShard)
+          .containsOnly(shard);
+    }
   }
 
   @Test
