@@ -21,7 +21,7 @@ These are single runs, on loopback and without a history check. Nothing was refu
 - **A loop reports that it is not ready** while its process warms up or one of its replicas lags, and peers under load respect that. It reports a CPU share of 0, which a node of version 8 also takes for a reason to give it nothing. So no message has changed.
 - **A shard's wait counts only the samples that favor its return,** and falls back with the others. The returns are then staggered however late the node is ready. This replaced a due time and a retry interval for each shard.
 - **One shard at a time catches up each peer of a loop** (`CatchUpQueue`). A loop that leads 12 shards read 48 chunks in an iteration, and now reads 4. The queue is for each peer, so a slow one delays no other, and a shard that needs the peer for its majority does not wait.
-- **Entries come from the disk while they are smaller than a snapshot.** The spool that follows a snapshot also serves an absent follower, up to the size of the leader's last snapshot. That costs at most twice the better choice.
+- **Entries come from the disk while they are smaller than a snapshot.** The spool that follows a snapshot also serves an absent follower, up to the size of the leader's last snapshot. That costs at most twice the better choice, once [the number of blocks is bounded too](bugs/spool-blocks-grow-with-outage.md).
 - [A snapshot outruns the writes](bugs/snapshot-restarts-at-long-round-trip.md).
 - **`upgrade wait` waits for the leaders,** by a gauge of the restarted node, since the others may have the old build. A shard that stays away for its load delays it by at most 20 s after the warm-up.
 

@@ -23,6 +23,11 @@ final class EntrySpool {
   private static final long BLOCK_BYTES = 256 << 10;
   private static final long FILE_BYTES = 16 << 20;
 
+  /** A block takes about 1% of this in memory, and one disk read, however small it is. */
+  private static final long SNAPSHOT_BYTES_PER_BLOCK = 16 << 10;
+
+  private static final int MIN_BLOCK_LIMIT = 64;
+
   /** For all spools of a loop. */
   private static final long MAX_UNWRITTEN_BYTES = Network.MAX_MESSAGE_BYTES;
 
@@ -61,6 +66,11 @@ final class EntrySpool {
 
   boolean isEmpty() {
     return blocks.isEmpty();
+  }
+
+  /** Returns whether the blocks are so many that a snapshot of {@code snapshotBytes} is cheaper. */
+  boolean exceedsBlockLimit(long snapshotBytes) {
+    return blocks.size() > MIN_BLOCK_LIMIT + snapshotBytes / SNAPSHOT_BYTES_PER_BLOCK;
   }
 
   /** Returns the index after which every entry is spooled or cached. */

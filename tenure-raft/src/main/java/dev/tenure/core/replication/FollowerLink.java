@@ -111,8 +111,13 @@ final class FollowerLink {
       return;
     }
     SnapshotFile snapshot = group.store.getCheckpoint().snapshot();
-    spool.spoolEntries(
-        neededIndex, index, Math.max(catchUpBytes, snapshot == null ? 0 : snapshot.sizeBytes()));
+    long snapshotBytes = snapshot == null ? 0 : snapshot.sizeBytes();
+    // The entries that follow a transfer are exempt, or a slow transfer would restart for ever.
+    if (transfer == null && catchUpBytes == 0 && spool.exceedsBlockLimit(snapshotBytes)) {
+      discardSpool();
+      return;
+    }
+    spool.spoolEntries(neededIndex, index, Math.max(catchUpBytes, snapshotBytes));
     hasGap = spool.isEmpty();
   }
 

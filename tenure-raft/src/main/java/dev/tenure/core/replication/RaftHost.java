@@ -342,7 +342,8 @@ final class RaftHost implements ReplicationHost {
 
   /**
    * Shrinks all caches in proportion when they exceed their shared limit. A leader first spools the
-   * entries that a follower needs after its snapshot.
+   * entries that a follower needs. Each eviction adds a block to each spool, so it frees an eighth
+   * of the limit at once.
    */
   private void limitEntryCaches() {
     long totalBytes = sumCachedBytes();
@@ -350,9 +351,10 @@ final class RaftHost implements ReplicationHost {
       return;
     }
     environment.counters().increment("replication.cache_overflows");
+    long targetBytes = options.entryCacheBytes() - options.entryCacheBytes() / 8;
     for (RaftGroup replica : groups.values()) {
       Leader leader = replica.getLeaderRole();
-      long share = replica.applier.getCachedBytes() * options.entryCacheBytes() / totalBytes;
+      long share = replica.applier.getCachedBytes() * targetBytes / totalBytes;
       if (leader != null) {
         leader.spoolEntries(replica.applier.findEvictionIndex(share));
       }

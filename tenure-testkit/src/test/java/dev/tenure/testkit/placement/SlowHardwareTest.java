@@ -51,6 +51,10 @@ class SlowHardwareTest {
         texts.put(key, version + "x".repeat(DOCUMENT_BYTES));
       }
     }
+
+    public void putShortText(int version) {
+      texts.put(-1, version + "x".repeat(1 << 10));
+    }
   }
 
   private SimulatedCluster cluster;
@@ -81,11 +85,7 @@ class SlowHardwareTest {
   void absentFollowerGetsWhatItMissedOrASnapshotWhicheverIsSmaller(
       int missedMebibytes, long expectedSnapshotCount) {
     startCluster(MEBIBYTE / 2);
-    for (int index = 0; index < 100; index++) {
-      cluster.await(submitWrite(index % 12, 64)).getOrThrow();
-      cluster.runFor(Duration.ofMillis(200));
-    }
-    cluster.runFor(Duration.ofSeconds(10));
+    writeUntilCompaction();
     List<String> initialFiles = listSnapshotFiles();
     follower.losePower();
     cluster.runFor(Duration.ofSeconds(3));
@@ -102,6 +102,57 @@ class SlowHardwareTest {
         .isEqualTo(expectedSnapshotCount);
     assertThat(listSnapshotFiles()).hasSameSizeAs(initialFiles);
     cluster.checkInvariants();
+  }
+
+  @Test
+  void smallWritesForAnAbsentFollowerAreSpooledInLargeBlocks() {
+    startCluster(MEBIBYTE / 4);
+    writeUntilCompaction();
+    long firstSentBytes = getSentBytes();
+
+    long blockCount = countBlocksSpooledDuringOutage(/* tickCount= */ 600);
+
+    assertThat(blockCount).isBetween(1L, 20L);
+    assertThat(getSentBytes() - firstSentBytes).isLessThan(2L * MEBIBYTE);
+  }
+
+  /** This cache overflows at every tick, as it does if another shard of the loop writes much. */
+  @Test
+  void spoolOfManySmallBlocksIsReplacedByASnapshot() {
+    startCluster(/* entryCacheBytes= */ 512);
+    writeUntilCompaction();
+    long firstSentBytes = getSentBytes();
+
+    long blockCount = countBlocksSpooledDuringOutage(/* tickCount= */ 1_500);
+
+    // The snapshot has 12 MiB, which allows 64 + 768 blocks.
+    assertThat(blockCount).isBetween(800L, 850L);
+    assertThat(getSentBytes() - firstSentBytes).isGreaterThan(12L * MEBIBYTE);
+  }
+
+  /** Writes 1 KiB in each tick of the follower's outage, and checks that it then catches up. */
+  private long countBlocksSpooledDuringOutage(int tickCount) {
+    long initialCount = cluster.getCounters().getOrDefault("replication.blocks_spooled", 0L);
+    follower.losePower();
+    for (int tick = 0; tick < tickCount; tick++) {
+      cluster.getClient().call(DOCUMENTS, Documents::putShortText, ++version);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    long blockCount = cluster.getCounters().get("replication.blocks_spooled") - initialCount;
+    follower.restart();
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(getLagEntries()).isZero();
+    cluster.checkInvariants();
+    return blockCount;
+  }
+
+  /** Leaves each replica with a snapshot of 12 MiB. */
+  private void writeUntilCompaction() {
+    for (int index = 0; index < 100; index++) {
+      cluster.await(submitWrite(index % 12, 64)).getOrThrow();
+      cluster.runFor(Duration.ofMillis(200));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
   }
 
   /** Four chunks of the default size in each round trip would carry less than is written. */
