@@ -71,6 +71,12 @@ final class Spreading {
   private static final long EARLY_DURATION_NS = 2_000_000_000;
   private static final double EARLY_SURPLUS_SHARE = 0.5;
 
+  /** An early spreading is hurried only once its shard has this much more load. */
+  private static final double URGENT_LOAD_RATIO = 1.25;
+
+  /** The start of an early spreading, and the rate of visits above which it may be hurried. */
+  private record EarlyStart(long startNs, long startVisitCount, int urgentVisitsPerSecond) {}
+
   /** The consecutive periods with an excess or with many visits, and the sample of their visits. */
   private final class Span {
     final VisitSample sample;
@@ -117,6 +123,9 @@ final class Spreading {
   private long excessNs;
 
   private @Nullable Span span;
+
+  /** Null unless the last spreading began without an overload. */
+  private @Nullable EarlyStart earlyStart;
 
   private boolean isPeriodOpen;
   private boolean isSplitting;
@@ -249,7 +258,7 @@ final class Spreading {
     boolean hasQueue = leader.getTicker().isLoopBusy();
     boolean areRequestsWaiting =
         admissionWaitNs > MAX_WAIT_NS || periodDeferralNs > MAX_WAIT_NS * periodPrepareCount;
-    moves.setUrgent(areRequestsWaiting);
+    moves.setUrgent(areRequestsWaiting && !isLoadSustainable());
     long workNs = hasQueue ? QUEUE_WEIGHT * cpuNs : cpuNs;
     excessNs +=
         (areRequestsWaiting ? workNs : Math.min(workNs, durationNs))
@@ -257,6 +266,23 @@ final class Spreading {
     if (!hasQueue) {
       excessNs = Math.max(0, excessNs);
     }
+  }
+
+  /**
+   * Returns whether the loop coped with this load before its moves began. Requests then wait for
+   * the moves themselves, and more of those at a time would stop more requests.
+   */
+  private boolean isLoadSustainable() {
+    return earlyStart != null
+        && !hasVisitRate(
+            earlyStart.urgentVisitsPerSecond(), earlyStart.startNs(), earlyStart.startVisitCount());
+  }
+
+  private EarlyStart createEarlyStart(Span current) {
+    long nowNs = scheduler.getNowNs();
+    double visitsPerSecond =
+        (double) (visitCount - current.startVisitCount) * 1e9 / (double) (nowNs - current.startNs);
+    return new EarlyStart(nowNs, visitCount, (int) (URGENT_LOAD_RATIO * visitsPerSecond));
   }
 
   private void reviewSpan(Span current, boolean hasManyVisits) {
@@ -272,6 +298,8 @@ final class Spreading {
             && 2 * surplusShare * (double) excessNs >= MAX_EXCESS_NS;
     if (isOverloaded
         || (isLasting && hasEarlyRate && hasManyVisits && surplusShare >= EARLY_SURPLUS_SHARE)) {
+      earlyStart = isOverloaded ? null : createEarlyStart(current);
+      moves.setUrgent(isOverloaded && moves.isUrgent());
       relieveShard(current.sample);
       endSpan();
     } else if (hasExcess && surplusShare < MIN_SURPLUS_SHARE) {

@@ -13,6 +13,7 @@ import dev.tenure.core.value.StoredNames;
 import dev.tenure.testkit.SimulatedCluster;
 import dev.tenure.testkit.SimulatedNode;
 import dev.tenure.testkit.scenario.SplitCounters;
+import dev.tenure.testkit.simulation.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events of other shards, each of which needs the root and one of 40 branches on shard 0. */
@@ -223,6 +225,35 @@ class SpreadingTest {
     sendEvents(/* eventsPerMs= */ 4, 3_000, this::submitIncrement).forEach(Outcome::getOrThrow);
 
     branches.forEach(branch -> assertSubtreeIsOn(branch, client.getHashShard(branch)));
+  }
+
+  /** At a long round trip, the events that a move stops fill the send windows. */
+  @ParameterizedTest
+  @CsvSource({"7, 60, false", "30, 1, true"})
+  void earlySpreadingIsHurriedOnlyIfTheLoadRises(
+      int laterEventsPerMs, int latencyMs, boolean expectsHurry) {
+    createTree(3 * NODE_COUNT, MANY_VISITORS, /* commitsInOnePhase= */ true);
+    branches.forEach(branch -> addMembers(listChildren(branch, 0, 1).getFirst(), 500));
+    SimulatedNode leader = cluster.awaitLeader(0);
+    leader.setMessageCost(SATURATING_MESSAGE_COST);
+    var relocation = leader.getShardHost().getLeader(0).getEventCoordinator().getRelocation();
+    for (int step = 0;
+        step < 500 && !cluster.getCounters().containsKey("relocation.spread_contexts");
+        step++) {
+      submitEvents(/* eventsPerMs= */ 7, 8, this::submitIncrement);
+    }
+    assertThat(cluster.getCounters()).containsKey("relocation.spread_contexts");
+    cluster
+        .getNetwork()
+        .setConditions(new NetworkConditions(Duration.ofMillis(latencyMs), 0, 0, 0, Duration.ZERO));
+
+    boolean wasHurried = false;
+    for (int step = 0; step < 100; step++) {
+      submitEvents(laterEventsPerMs, 8, this::submitIncrement);
+      wasHurried |= relocation.isRelievingShard();
+    }
+
+    assertThat(wasHurried).isEqualTo(expectsHurry);
   }
 
   /** A split by size leaves members on one shard, without their owner. */
