@@ -12,6 +12,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [What each optimization gains](admission-and-commit.md)
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
 - [Where the time goes on separate machines](where-the-time-goes.md)
+- [Holding the main job between machines](holding-the-main-job-between-machines.md)
 
 ## The commit protocol
 
@@ -47,6 +48,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Gathering contended contexts at their common ancestor](gathering.md)
 - [Convoys on a gathered shard](convoys-on-a-gathered-shard.md)
 - [Counter shares](counter-shares.md)
+- [Bursts on one owner](bursts-on-one-owner.md)
 
 ## Reads
 
@@ -74,6 +76,8 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Bounding a run's memory and library calls](run-limits.md)
 - [Large values beside the event loop](large-values.md)
 - [Every buffer, queue and table, and what bounds it](memory-bounds.md)
+- [The client's window, and suspicion without messages](client-window-and-suspicion.md)
+- [Flow control by queueing delay](flow-control-by-queueing-delay.md)
 
 ## Replication and the log
 
@@ -85,6 +89,8 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Slow links and slow disks](slow-links-and-disks.md)
 - [The cost of log syncs](log-syncs.md). **Partly superseded:** the pause after a sync and the verdict on direct I/O, by [pacing.md](pacing.md).
 - [Log syncs through Linux AIO](log-io.md)
+- [One failure detector, below the loop's queue](failure-detector.md)
+- [A returning node costs nothing](returning-nodes.md)
 
 ## The store
 
@@ -112,6 +118,8 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Adding shards online](adding-shards.md)
 - [A drain is final for a data directory](final-drain.md)
 - [`recover` stores its report of partial events](stored-recovery-report.md)
+- [Spreading before the loop saturates](early-spreading.md)
+- [Leaders stay put](leaders-stay-put.md)
 
 ## Loops, the network and the JVM
 
@@ -126,6 +134,9 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Warm code before the first request](warm-up.md)
 - [The first seconds of a step](first-seconds.md)
 - [Hundreds of nodes on one machine](hundreds-of-nodes.md)
+- [Compiling before the load, on compact and restarted nodes](compiling-before-the-load.md)
+- [The slow seconds of long runs](slow-seconds-of-long-runs.md)
+- [Why a loop waits for a core beside idle ones](waits-beside-idle-cores.md)
 
 ## The cost of an event
 
@@ -206,6 +217,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [One access rule for each method of each class](access-rules.md)
 - [Revocations only accumulate](revocations.md)
 - [Version 9](version-9.md)
+- [A backup reads copies that the leaders have made](backup-from-local-copies.md)
 
 ## Examples and documentation
 
@@ -250,6 +262,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Measuring the work on contention and cost](measuring-contention-and-cost.md). **Partly superseded:** the figures, by [docs/performance.md](../docs/performance.md).
 - [Separate machines](separate-machines.md). **Partly superseded:** the figures, by [docs/separate-machines.md](../docs/separate-machines.md).
 - [What the bug fixes cost the main job](cost-of-the-bug-fixes.md)
+- [The manual's figures before flow control followed queueing delay](figures-before-flow-control.md)
 
 ## Bugs
 
@@ -330,6 +343,7 @@ A later design replaced the fix, or a part of it.
 - [A blocking call in a dependent stage commits and throws](bugs/blocking-call-commits-and-throws.md)
 - [A bridge partition refuses half of the events](bugs/bridge-partition.md)
 - [A browser's `EventSource` closed for good in a rolling restart](bugs/event-source-closes-for-good.md)
+- [A burst of keyed calls fills the storage with refusals](bugs/refused-keys-fill-storage.md)
 - [A call of a dropped instance was not rejected as absent](bugs/call-of-dropped-instance-is-not-absent.md)
 - [A call ran on an instance of another subclass](bugs/call-ignores-named-class.md)
 - [A certificate expires without warning](bugs/certificate-expires-without-warning.md)
@@ -392,19 +406,24 @@ A later design replaced the fix, or a part of it.
 - [A full log ended the node that had to store a refusal](bugs/full-log-refuses-an-outcome.md)
 - [A generic map kept every record from losing a component](bugs/generic-keys-freeze-every-record.md)
 - [A generic subtype over HTTP stores the wrong class](bugs/http-generic-subtype-stores-wrong-class.md)
+- [A handover between equally starved nodes leaves outcomes unknown](bugs/handover-between-starved-nodes.md)
+- [A hot shard spread late, slowly or never](bugs/late-and-slow-spreading.md)
 - [A key that is retried without an answer runs twice through another client](bugs/unanswered-repetition-renews-nothing.md)
 - [A key that was refused as `storage full` commits later](bugs/refused-key-later-commits.md)
 - [A keyed HTTP call that a deployment overtakes after 3.5 s ends unknown](bugs/overtaken-keyed-call-ends-unknown.md)
 - [A keyed call inherits the timeout or expiry of another](bugs/keyed-call-inherits-another-calls-end.md)
+- [A keyed call mismatched its key for a list inside a record](bugs/nested-list-mismatches-its-key.md)
 - [A keyed request runs twice after a long pause](bugs/keyed-request-runs-twice-after-pause.md)
 - [A late result of a watch closed the whole client](bugs/late-result-closes-client.md)
 - [A later subscription got messages that were acknowledged before it](bugs/later-subscription-gets-earlier-messages.md)
 - [A lazily initialized collection that a deployment added was never initialized](bugs/added-collection-is-never-null.md)
 - [A leader behind two relays is reported as `no majority`](bugs/unreachable-leader-called-lost-majority.md)
+- [A leader's heap grows with every tick of a follower's outage](bugs/spool-blocks-grow-with-outage.md)
 - [A learner is promoted before its verification is durable](bugs/learner-promoted-before-its-verification-is-durable.md)
 - [A limit behind the use of an unowned context refused a valid event](bugs/limit-behind-unowned-use.md)
 - [A log segment that a large frame had extended kept its size](bugs/extended-segment-keeps-its-size.md)
 - [A long follow-up missed the cache in every try](bugs/long-follow-up-misses-in-every-try.md)
+- [A long queue counted as a dead leader, a stalled disk or a cut link](bugs/long-queue-counts-as-failure.md)
 - [A look-up accepts a browser's Basic credentials](bugs/look-up-accepts-basic-credentials.md)
 - [A look-up calls a delivered read refused](bugs/delivered-read-is-called-refused.md)
 - [A look-up ignores what follows a request id](bugs/request-id-ignores-trailing-bytes.md)
@@ -416,9 +435,11 @@ A later design replaced the fix, or a part of it.
 - [A migration's progress survived the drop of its class](bugs/migration-progress-survives-drop.md)
 - [A mix of loads exhausted the heap, although each was within its share](bugs/shares-exceed-the-heap-together.md)
 - [A moved value was rejected as shared](bugs/moved-value-rejected-as-shared.md)
+- [A new cluster of 200 nodes refused requests in its first seconds](bugs/new-compact-cluster-refuses.md)
 - [A newly assigned constant gets the removed field of a stored one](bugs/assigned-constant-inherits-removed-field.md)
 - [A node is ready during a snapshot transfer](bugs/ready-during-snapshot-transfer.md)
 - [A node of the previous build repeated a moved migration](bugs/old-node-repeats-moved-migration.md)
+- [A node that restarted under load never warmed up](bugs/restarted-node-never-warms-up.md)
 - [A node without a replica keeps its own jar after `restore`](bugs/restored-version-on-node-without-replica.md)
 - [A node's exit and a late answer under overload were not reproduced](bugs/overload-exits-and-late-answers.md)
 - [A null collection of Kotlin was returned empty](bugs/kotlin-null-collection-is-empty.md)
@@ -454,6 +475,7 @@ A later design replaced the fix, or a part of it.
 - [A replaced machine returns and votes with its old disk](bugs/replaced-machine-votes-with-old-disk.md)
 - [A replacement with fewer loops blocks shards](bugs/replacement-with-fewer-loops.md)
 - [A request that is still prepared is looked up as expired](bugs/prepared-request-is-called-expired.md)
+- [A request's timeout started when the loop read it](bugs/timeout-restarted-when-read.md)
 - [A restore exhausted the heap of a follower](bugs/restore-exhausts-a-follower.md)
 - [A restore made `client.token` valid after a change of credentials](bugs/restore-revives-client-token.md)
 - [A restore made revoked tokens valid again](bugs/restore-revives-revoked-token.md)
@@ -464,6 +486,7 @@ A later design replaced the fix, or a part of it.
 - [A revoked `client.token` read the metrics](bugs/revoked-client-token-reads-metrics.md)
 - [A rolling restart on a saturated machine](bugs/rolling-restart-under-saturation.md)
 - [A rotation in place was rejected for a cycle that never existed](bugs/false-cycle-in-an-early-flush.md)
+- [A saturated link that delivers in bursts leaves outcomes unknown](bugs/bursty-uplink-leaves-outcomes-unknown.md)
 - [A search found instances of a restricted subclass](bugs/search-finds-restricted-subclass.md)
 - [A second `credentials create` drops hosts and replaces keys](bugs/credentials-rerun-drops-hosts.md)
 - [A second `recover` lowers the term](bugs/second-recovery-lowers-the-term.md)
@@ -474,6 +497,7 @@ A later design replaced the fix, or a part of it.
 - [A shard with a reachable leader was said to have no majority](bugs/slow-shard-is-said-to-lack-a-majority.md)
 - [A short follow-up exceeded the step limit](bugs/short-calls-exhaust-steps.md)
 - [A slow or lossy node keeps leading](bugs/slow-node-keeps-leading.md)
+- [A snapshot transfer never ends at a long round trip](bugs/snapshot-restarts-at-long-round-trip.md)
 - [A sorted set of contexts loses elements on its way to a Java client](bugs/sorted-contexts-in-result-lose-elements.md)
 - [A stalled backup ended a majority](bugs/paused-backup-exhausts-the-heap.md)
 - [A static constant of a JDK value class lost its identity](bugs/library-constant-loses-identity.md)
@@ -524,6 +548,8 @@ A later design replaced the fix, or a part of it.
 - [An application with `case null` no longer loaded](bugs/null-case-fails-verification.md)
 - [An application's log lines displaced audit lines](bugs/application-lines-displace-audit-lines.md)
 - [An array of records could not be published](bugs/array-of-records-cannot-be-published.md)
+- [An attempt lost its own units 16 times, and blocked all others meanwhile](bugs/attempt-loses-its-own-units-again.md)
+- [An early spreading hurried itself into an overload](bugs/early-spreading-hurries-itself.md)
 - [An edge that was removed in place closed a cycle](bugs/false-cycle-after-removal-in-place.md)
 - [An element of a tracked collection was not `==` to itself](bugs/element-is-not-identical-to-itself.md)
 - [An element was lost from a list that had just been assigned](bugs/add-to-assigned-list-lost.md)
@@ -566,6 +592,7 @@ A later design replaced the fix, or a part of it.
 - [Cancelled timers delayed the other overdue timers by minutes](bugs/cancelled-timers-stall-others.md)
 - [Changing a constant changed the values that were stored from it](bugs/changed-constant-changes-stored-values.md)
 - [Clients can call a timer's method, and methods of private classes](bugs/clients-call-internal-methods.md)
+- [Clients' probes leave slow nodes no time for requests](bugs/probes-starve-slow-nodes.md)
 - [Commands on a copy of a local cluster reached the original](bugs/copy-of-local-cluster-controls-original.md)
 - [Connections without a token displaced those of clients](bugs/anonymous-connections-displace-clients.md)
 - [Contexts that a failed coordinator holds](bugs/contexts-held-by-a-failed-coordinator.md)
@@ -595,12 +622,14 @@ A later design replaced the fix, or a part of it.
 - [HTTP results are ambiguous, or are refused as arguments](bugs/http-result-names-ambiguous.md)
 - [HTTP turns -0.0 into 0.0](bugs/http-negative-zero.md)
 - [Idle connections lock out HTTP and exhaust descriptors](bugs/idle-connections-exhaust-descriptors.md)
+- [Idle nodes refused requests at a long round trip](bugs/round-trip-limited-the-rate.md)
 - [In a full course, a `swap` took the seat of a waiting student](bugs/swap-overtakes-waitlist.md)
 - [Indexes and copies of the application ignored the storage limit](bugs/tables-exempt-from-the-storage-limit.md)
 - [Keyed HTTP requests are `unknown` while a deployment removes their method](bugs/removed-method-makes-keyed-requests-unknown.md)
 - [Kotlin's `emptyList()` was a `MutableList`](bugs/kotlin-empty-list-is-mutable.md)
 - [Kotlin's captured variables and delegates were lost](bugs/kotlin-synthetic-fields-are-lost.md)
 - [Large contexts that share a member exhausted the heap of several nodes](bugs/large-owners-exhaust-heap.md)
+- [Large reads waited for seconds after a failover](bugs/reads-back-off-after-a-failover.md)
 - [Long follow-ups that wait for a silent shard block the others](bugs/stalled-long-follow-ups-block-others.md)
 - [Look-ups with a million matches depose leaders](bugs/index-look-up-with-many-matches-stalls-cluster.md)
 - [Loops on assumed entries were refused](bugs/loops-on-assumed-entries.md)
@@ -641,6 +670,7 @@ A later design replaced the fix, or a part of it.
 - [Snapshots outgrow the data](bugs/snapshots-follow-a-queue.md)
 - [Some keys that 0.1.0 stored could not be read](bugs/released-keys-are-unreadable.md)
 - [Some null tests missed an unassigned collection field](bugs/null-tests-miss-unassigned-collection.md)
+- [Spread contexts returned, and shares merged, during a peak](bugs/returns-during-a-peak.md)
 - [Standing copies that never expired](bugs/standing-copies-that-never-expired.md)
 - [Starved nodes depose leaders and leave outcomes unknown](bugs/starved-nodes-depose-leaders.md)
 - [Steps of the operator's manual do not work as written](bugs/operator-steps.md)
@@ -670,10 +700,12 @@ A later design replaced the fix, or a part of it.
 - [The manual omitted a case in which `deploy` asks for confirmation](bugs/confirmation-for-constants-in-results-is-undocumented.md)
 - [The repair of an index lists a duplicate twice](bugs/index-repair-lists-duplicate-twice.md)
 - [The runtime called methods of a `HashMap` subclass](bugs/runtime-calls-hash-map-subclass.md)
+- [The serial checker exceeded its search limit on valid histories](bugs/checker-exceeds-its-search-limit.md)
 - [The site hung with six tabs](bugs/site-hangs-with-six-tabs.md)
 - [The site showed Spring's default error page](bugs/site-shows-whitelabel-error-page.md)
 - [The site showed a reserved seat as free](bugs/reserved-seat-is-shown-as-free.md)
 - [The site was wider than a phone](bugs/site-overflows-a-phone.md)
+- [The site's test read half of a line](bugs/site-test-reads-half-a-line.md)
 - [The status page stays green while its node is paused](bugs/status-page-stays-green.md)
 - [The systemd unit did not wait for a synchronized clock](bugs/systemd-does-not-wait-for-the-clock.md)
 - [The test kit rejected a library's value that a node stored](bugs/test-kit-misses-library-subtypes.md)
@@ -691,6 +723,7 @@ A later design replaced the fix, or a part of it.
 - [Two subscribers worked on one partition after an outage](bugs/subscribers-share-a-partition.md)
 - [Two versions of a record's constructor both deduct a discount](bugs/two-idempotent-constructors-both-apply.md)
 - [Undos that repeated a long id](bugs/undos-that-repeated-a-long-id.md)
+- [Writers at one gate kept yielding to each other](bugs/writers-at-a-gate-take-turns.md)
 - [`--drop` applies to every class with the same simple name](bugs/drop-matches-simple-names.md)
 - [`--drop` of a method erases a removed field with its name](bugs/drop-of-a-method-erases-a-field.md)
 - [`--reuse-stored` accepted a field whose stored subtype was gone](bugs/reused-field-lacks-subtype.md)

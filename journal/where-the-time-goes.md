@@ -94,7 +94,7 @@ The typical request is within twice its limit, and the slowest 1% at 2.6 times i
 5. **A zone's return** refuses requests before any leader moves, in all three tests. Catching up competes with the load; that is a guess.
 
 ## With spreading in bulk: 7a4e75a7
-[The manual](../docs/separate-machines.md) has the runs. All seven histories passed the checker, with 57.8 million requests. These were other machines again, with more steal, and every cluster had three zones.
+[The manual of that time](figures-before-flow-control.md) has the runs. All seven histories passed the checker, with 57.8 million requests. These were other machines again, with more steal, and every cluster had three zones.
 The two commits did not alternate, so only the large differences below say anything about the code.
 
 | | 47285dc6 | 7a4e75a7 |
