@@ -13,6 +13,7 @@ A new entry goes into its group, and marks those that it supersedes.
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
 - [Where the time goes on separate machines](where-the-time-goes.md)
 - [Holding the main job between machines](holding-the-main-job-between-machines.md)
+- [What the work for separate machines cost on one](speed-on-one-machine.md)
 
 ## The commit protocol
 
@@ -274,7 +275,6 @@ One file for each bug: who found it, its cause, the fix, its cost and its test. 
 - [A forced recovery loses older data that was transferred to the shard (open)](bugs/recovery-loses-transferred-data.md)
 - [A method with thousands of null tests or comparisons no longer loads (open)](bugs/long-method-no-longer-loads.md)
 - [A move's destination reboots while its source is down (open)](bugs/reboot-of-a-promoted-learner.md)
-- [A supplied component can still change without a confirmation (open)](bugs/supplied-component-changes.md)
 - [After a copy of a local cluster has run, a second copy is reported as damaged](bugs/second-copy-reported-damaged.md)
 - [After a plain restore, deleting a member of a large owner was `overloaded`](bugs/deletion-is-overloaded-after-restore.md)
 - [At the storage limit, small assignments of many indexed fields are refused (open)](bugs/indexed-assignments-refused-at-the-limit.md)
@@ -512,6 +512,7 @@ A later design replaced the fix, or a part of it.
 - [A subscriber on a slow link stopped for good](bugs/slow-subscriber-stops.md)
 - [A subscription that was created during its deletion existed on some partitions](bugs/creation-during-deletion-is-partial.md)
 - [A superclass constructor could not call the context](bugs/superclass-constructor-calls-context.md)
+- [A supplied component changed without a confirmation](bugs/supplied-component-changes.md)
 - [A suspected leak for each fault or deployment was not reproduced](bugs/heap-growth-under-faults.md)
 - [A test harness gave a node only 10 s to start](bugs/test-harness-times-a-start.md)
 - [A test took a client's periodic probes for a wait](bugs/gateway-test-counts-periodic-probes.md)
